@@ -408,7 +408,10 @@ mod tests {
         let repository =
             nodes[0].cluster.repositories.open_repository(replicas[0].get_name(), 0).await.unwrap();
         let deletion = RefUpdate { name: name.clone(), old_oid: Some(oid), new_oid: None };
-        assert_eq!(repository.update_refs(&[deletion], true, None).await.unwrap(), [Ok(())]);
+        assert_eq!(
+            repository.update_refs(&TestNode::build_writer(), &[deletion], true, None).await.unwrap(),
+            [Ok(())]
+        );
         let time = replicas[1].list_history(&name, None, 1).await.unwrap().changes[0].time;
         let context = &nodes[0].cluster.context;
         for time in [time, context.estimate_cluster_time(), context.get_token_time()] {

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
 
+use arc_swap::ArcSwap;
 use prometheus_client::metrics::counter::Counter;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use refquorum_config::NodeConfig;
+use refquorum_config::{KeyFingerprint, NodeConfig};
 use refquorum_git::MemoryBudget;
 use refquorum_replication::{BallotClock, Sequence};
 use refquorum_storage::Storage;
@@ -67,6 +68,8 @@ pub struct NodeContext {
     pub(crate) incomplete_replicas: IncompleteReplicas,
     pub(crate) ballot_clock: BallotClock,
     pub(crate) cluster_clock: ClusterClock,
+    /// See [`Self::set_token_keys`].
+    pub(crate) key_fingerprints: ArcSwap<Vec<KeyFingerprint>>,
     pub(crate) counters: Counters,
     pub(crate) started_at: Instant,
     generation: u64,
@@ -106,6 +109,7 @@ impl NodeContext {
             peer_connectivity: PeerConnectivity::default(),
             cluster_clock: ClusterClock::default(),
             log_progress: LogProgress::default(),
+            key_fingerprints: ArcSwap::default(),
             counters: Counters::default(),
             started_at: Instant::now(),
             generation,

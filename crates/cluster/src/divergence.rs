@@ -23,12 +23,12 @@ use smallvec::smallvec;
 use self::corrections::Correction;
 pub(crate) use self::names::DivergedNames;
 pub(crate) use self::unattributed_writes::record_unattributed_writes;
-use crate::replica_host::revocation::WriterToken;
+use crate::credential::RevocationKey;
 use crate::replica_host::{ReadOptions, ReplicaHandle, ReplicaHost, list_diverged_repositories};
 use crate::repository::catalog::find_stored_name;
 use crate::repository::history::has_history;
 use crate::rpc::{Router, Rpc, RpcResult, Service};
-use crate::{Error, NodeContext, Result};
+use crate::{Credential, Error, NodeContext, Result};
 
 /// The id of a divergence of the cluster's own registers.
 pub const SYSTEM_DIVERGENCE_ID: &str = "system";
@@ -168,7 +168,7 @@ struct ResolveDivergence {
     id: String,
     skips_unreachable: bool,
     related_refs: Option<RelatedRefsAction>,
-    token: Option<WriterToken>,
+    token: Option<RevocationKey>,
 }
 
 impl Rpc for ResolveDivergence {
@@ -269,6 +269,7 @@ impl Divergences {
     /// Ends the divergence `id`. The diverged refs keep the values that they have on the node `kept_node_name`.
     pub async fn resolve_divergence(
         self: &Arc<Self>,
+        credential: Credential,
         id: String,
         kept_node_name: &str,
         skips_unreachable: bool,
@@ -281,7 +282,12 @@ impl Divergences {
         match self
             .call_node(
                 node,
-                ResolveDivergence { id, skips_unreachable, related_refs, token: WriterToken::get_current() },
+                ResolveDivergence {
+                    id,
+                    skips_unreachable,
+                    related_refs,
+                    token: credential.get_revocation_key(),
+                },
             )
             .await
         {
@@ -323,7 +329,7 @@ impl Divergences {
         sources: &[NodeId],
         copies: Arc<[SeatCopy]>,
         reverted_writes: Vec<DiscardedWrite>,
-        token: Option<WriterToken>,
+        token: Option<RevocationKey>,
     ) -> RpcResult<ResolutionReport> {
         let (mut previous_values, mut pins) =
             self.find_previous_values(handle, sources, &reverted_writes).await?;
@@ -347,9 +353,8 @@ impl Divergences {
         };
         let deleted_names = loop {
             // Diverged system registers refuse this check. The request for their resolution is signed instead.
-            if let Some(WriterToken { id, expires_at }) = token.filter(|_| handle.id != RepositoryId::SYSTEM)
-            {
-                self.replicas.check_token(RepositoryId::SYSTEM, id, expires_at).await?;
+            if handle.id != RepositoryId::SYSTEM {
+                self.replicas.check_token(RepositoryId::SYSTEM, token).await?;
             }
             let wants = match try_resolution().await {
                 Ok(deleted_names) => break deleted_names,

@@ -9,6 +9,7 @@ mod anti_entropy;
 mod cluster_clock;
 mod cluster_version;
 mod context;
+mod credential;
 mod disk_stall;
 mod divergence;
 mod encoding;
@@ -30,6 +31,7 @@ mod test_network;
 mod test_node;
 
 pub use context::NodeContext;
+pub use credential::Credential;
 pub use divergence::{
     DivergedReplica, DivergenceDescription, Divergences, RelatedRefsAction, ResolutionReport,
     SYSTEM_DIVERGENCE_ID,
@@ -42,5 +44,4 @@ pub use object_transfer::repair::wait_for_index_damage;
 pub use proxy::*;
 pub use refquorum_replication::Selector;
 pub use refquorum_storage::Pin;
-pub use replica_host::revocation::WriterToken;
 pub use repository::*;

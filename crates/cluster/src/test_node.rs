@@ -4,13 +4,15 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use refquorum_config::{CertificateAuthority, NodeConfig};
+use refquorum_config::{CertificateAuthority, NodeConfig, TokenKeys};
 use refquorum_git::{ObjectKind, PackData, PackWriter, hash_object};
 use refquorum_types::{ObjectFormat, ObjectId, RefName, RepositoryName, SEAT_COUNT};
 use tempfile::TempDir;
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::{Cluster, RefUpdate, Repository, RepositorySettings, initialize_node, request_founding};
+use crate::{
+    Cluster, Credential, RefUpdate, Repository, RepositorySettings, Writer, initialize_node, request_founding,
+};
 
 pub(crate) const CONDITION_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -78,9 +80,34 @@ impl TestNode {
         let name = RepositoryName::parse_str("owner/name").unwrap();
         let default_branch = RefName::from_trusted("refs/heads/main");
         let settings = RepositorySettings { default_branch, object_format: ObjectFormat::Sha1 };
-        nodes[0].cluster.repositories.create_repository(&name, settings).await.unwrap();
+        nodes[0]
+            .cluster
+            .repositories
+            .create_repository(Credential::for_node(), &name, settings)
+            .await
+            .unwrap();
         let replicas = nodes.iter().map(|node| node.cluster.repositories.open_repository(&name, 0));
         futures_util::future::try_join_all(replicas).await.unwrap()
+    }
+
+    /// Returns the credential of a token that never expires, and makes its key the only one of `nodes`.
+    pub fn issue_credential(nodes: &[Self]) -> Credential {
+        let keys = TokenKeys::generate_new();
+        nodes.iter().for_each(|node| node.cluster.context.set_token_keys(&keys));
+        Credential::from_token(1, u64::MAX, keys.get_signing_key().compute_fingerprint())
+    }
+
+    pub async fn revoke_credential(&self, credential: Credential) {
+        let tokens = Vec::from_iter(credential.get_revocation_key().map(|key| (key.id, key.expires_at)));
+        self.cluster.membership.revoke_tokens(Credential::for_node(), &tokens, false).await.unwrap();
+    }
+
+    pub fn build_writer() -> Writer {
+        Writer::new(Credential::for_node(), None)
+    }
+
+    pub async fn collect_garbage(repository: &Repository, retention: Option<Duration>) -> crate::Result<u64> {
+        repository.confirm_local_write(Credential::for_node()).await?.collect_garbage(retention).await
     }
 
     async fn start_founder(
@@ -141,6 +168,9 @@ pub(crate) async fn push_blob_to_ref(
     writer.add_object(ObjectKind::Blob, &content);
     let pack = PackData::Memory(writer.finish_pack().unwrap().into());
     let updates = [RefUpdate { name, old_oid: None, new_oid: Some(oid) }];
-    assert_eq!(repository.update_refs(&updates, true, Some(pack)).await?, [Ok(())]);
+    assert_eq!(
+        repository.update_refs(&TestNode::build_writer(), &updates, true, Some(pack)).await?,
+        [Ok(())]
+    );
     Ok(oid)
 }

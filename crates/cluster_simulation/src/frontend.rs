@@ -9,8 +9,8 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use refquorum_check::history::{Refs, Rejection, Request, Response, Update, matches_pattern};
 use refquorum_cluster::{
-    Cluster, Error, Forwarded, ProxiedWrite, ProxyHandler, PurgeScope, RefError, RefUpdate, Repository,
-    RepositorySettings, Result, Selector,
+    Cluster, Credential, Error, Forwarded, ProxiedWrite, ProxyHandler, PurgeScope, RefError, RefUpdate,
+    Repository, RepositorySettings, Result, Selector, Writer,
 };
 use refquorum_git::object::visit_links;
 use refquorum_git::{PackData, hash_object};
@@ -138,22 +138,21 @@ async fn forward_call(cluster: &Cluster, call: &Call, origin: Origin, nodes: &[N
 async fn execute_call(cluster: &Cluster, call: &Call, origin: Origin) -> Result<Response> {
     let parse_name = |name: &str| RepositoryName::parse_str(name).expect("the workload sends valid names");
     let (repositories, name) = (&cluster.repositories, &parse_name(&call.repository));
-    let open_repository = async || {
-        let mut repository = repositories.open_repository(name, origin.hop_count).await?;
-        repository.set_proxied_write(origin.proxied_write);
-        Ok::<_, Error>(repository)
-    };
+    let open_repository = async || repositories.open_repository(name, origin.hop_count).await;
+    let credential = Credential::for_node();
     match &call.request {
         Request::CreateRepository { default_branch } => {
             let default_branch = RefName::from_trusted(default_branch);
             let settings = RepositorySettings { default_branch, object_format: ObjectFormat::Sha1 };
-            repositories.create_repository(name, settings).await?;
+            repositories.create_repository(credential, name, settings).await?;
         }
-        Request::DeleteRepository => repositories.delete_repository(name).await?,
-        Request::UndeleteRepository => _ = repositories.undelete_repository(name).await?,
-        Request::PurgeRepository => repositories.purge_repositories(name, PurgeScope::All).await?,
+        Request::DeleteRepository => repositories.delete_repository(credential, name).await?,
+        Request::UndeleteRepository => _ = repositories.undelete_repository(credential, name).await?,
+        Request::PurgeRepository => {
+            repositories.purge_repositories(credential, name, PurgeScope::All).await?
+        }
         Request::RenameRepository { new_name } => {
-            repositories.rename_repository(name, &parse_name(new_name)).await?
+            repositories.rename_repository(credential, name, &parse_name(new_name)).await?
         }
         Request::ListRepository => {
             let page =
@@ -171,16 +170,21 @@ async fn execute_call(cluster: &Cluster, call: &Call, origin: Origin) -> Result<
             return read_refs(open_repository().await?, patterns).await.map(Response::Refs);
         }
         Request::UpdateRefs(transaction) => {
-            return update_refs(cluster, open_repository().await?, call, &transaction.updates).await;
+            let writer = Writer::new(credential, origin.proxied_write);
+            return update_refs(cluster, open_repository().await?, &writer, call, &transaction.updates).await;
         }
         Request::Fetch { oid, .. } => return read_closure(open_repository().await?, parse_oid(oid)).await,
         Request::ReadHistory { ref_name } => {
             return read_history(open_repository().await?, RefName::from_trusted(ref_name)).await;
         }
         Request::CollectGarbage if call.erases_bytes => {
-            _ = open_repository().await?.erase_garbage(Some(Duration::ZERO)).await?
+            let repository = open_repository().await?.confirm_write(credential).await?;
+            repository.erase_garbage(Some(Duration::ZERO)).await?;
         }
-        Request::CollectGarbage => _ = open_repository().await?.collect_garbage(Some(Duration::ZERO)).await?,
+        Request::CollectGarbage => {
+            let repository = open_repository().await?.confirm_local_write(credential).await?;
+            repository.collect_garbage(Some(Duration::ZERO)).await?;
+        }
         request => unreachable!("the workload does not send {request:?}"),
     }
     Ok(Response::Success)
@@ -201,6 +205,7 @@ async fn read_refs(repository: Repository, patterns: &[String]) -> Result<Refs> 
 async fn update_refs(
     cluster: &Cluster,
     mut repository: Repository,
+    writer: &Writer,
     call: &Call,
     updates: &[Update],
 ) -> Result<Response> {
@@ -220,7 +225,8 @@ async fn update_refs(
         new_oid: new_oid.as_ref().map(parse_oid),
     };
     let updates: Vec<_> = updates.iter().map(parse_update).collect();
-    let mut errors = repository.update_refs(&updates, true, pack).await?.into_iter().filter_map(Result::err);
+    let mut errors =
+        repository.update_refs(writer, &updates, true, pack).await?.into_iter().filter_map(Result::err);
     let Some(error) = errors.find(|error| *error != RefError::AtomicFailure) else {
         return Ok(Response::Success);
     };

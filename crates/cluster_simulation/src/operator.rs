@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use refquorum_cluster::{Cluster, ClusterStatus, Error, NodeCommand, RelatedRefsAction, Result};
+use refquorum_cluster::{Cluster, ClusterStatus, Credential, Error, NodeCommand, RelatedRefsAction, Result};
 use refquorum_simulation::Violation;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -43,7 +43,9 @@ impl Simulation {
 
     /// Returns whether the command was acknowledged.
     pub async fn change_node(&self, name: &'static str, command: NodeCommand) -> bool {
-        let change = async move |cluster: Arc<Cluster>| cluster.membership.change_node(name, command).await;
+        let change = async move |cluster: Arc<Cluster>| {
+            cluster.membership.change_node(Credential::for_node(), name, command).await
+        };
         let result = run_command(&self.choose_machine(), change).await;
         tracing::info!(name, ?command, ?result);
         result.inspect(|_| self.count_event(format!("command {command:?}"))).is_ok()
@@ -78,8 +80,9 @@ impl Simulation {
     pub async fn declare_node_lost(&self, machine: &Rc<Machine>) {
         if self.try_record_losses(std::slice::from_ref(machine), true) {
             let name = machine.name;
-            let declare =
-                async move |cluster: Arc<Cluster>| cluster.membership.declare_node_lost(name, true).await;
+            let declare = async move |cluster: Arc<Cluster>| {
+                cluster.membership.declare_node_lost(Credential::for_node(), name, true).await
+            };
             let result = run_command(&self.choose_machine(), declare).await;
             tracing::info!(name, ?result, "cluster declare-lost");
             result.iter().for_each(|_| self.count_event("command DeclareLost"));
@@ -122,7 +125,12 @@ impl Simulation {
             let recover = async move |cluster: Arc<Cluster>| {
                 cluster
                     .membership
-                    .recover_groups(&lost_nodes, accepts_data_loss, Some(RelatedRefsAction::Revert))
+                    .recover_groups(
+                        Credential::for_node(),
+                        &lost_nodes,
+                        accepts_data_loss,
+                        Some(RelatedRefsAction::Revert),
+                    )
                     .await
             };
             let result = run_command(&machine, recover).await;

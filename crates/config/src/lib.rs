@@ -18,5 +18,5 @@ pub use node::{
     PeerNetworkConfig,
 };
 pub use request_signature::SIGNATURE_HEADER;
-pub use token_keys::{TokenKey, TokenKeys};
+pub use token_keys::{KeyFingerprint, TokenKey, TokenKeys};
 pub use validation::validate_name;

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::path::Path;
 
+use aws_lc_rs::digest::{SHA256, digest};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde::{Deserialize, Serialize};
@@ -11,12 +12,29 @@ use crate::ConfigError;
 use crate::file::{FileAccess, create_file, read_text, replace_file};
 
 const SECRET_LENGTH: usize = 32;
+const MAX_ID_LENGTH: usize = 32;
 
 #[derive(Clone, PartialEq, Eq)]
 pub struct TokenKey {
     /// 1 to 32 letters, digits, hyphens and underscores.
     pub id: String,
     pub secret: [u8; SECRET_LENGTH],
+}
+
+/// Identifies a [`TokenKey`] without revealing its secret.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyFingerprint([u8; 8]);
+
+impl TokenKey {
+    /// Covers the id and the secret, because a change of either invalidates the key's tokens.
+    pub fn compute_fingerprint(&self) -> KeyFingerprint {
+        let mut input = [0; SECRET_LENGTH + MAX_ID_LENGTH];
+        let bytes = self.secret.iter().copied().chain(self.id.bytes());
+        input.iter_mut().zip(bytes).for_each(|(target, byte)| *target = byte);
+        KeyFingerprint(
+            *digest(&SHA256, &input).as_ref().first_chunk().expect("a SHA-256 digest has 32 bytes"),
+        )
+    }
 }
 
 impl fmt::Debug for TokenKey {
@@ -72,7 +90,7 @@ impl TokenKeys {
         for (key_number, KeyFileEntry { id, secret }) in (1..).zip(file.keys) {
             let has_valid_characters =
                 id.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
-            if !has_valid_characters || !(1..=32).contains(&id.len()) {
+            if !has_valid_characters || !(1..=MAX_ID_LENGTH).contains(&id.len()) {
                 return Err(format!(
                     "id of key {key_number}: expected 1 to 32 letters, digits, hyphens and underscores"
                 ));

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use http::request::Parts;
 use http::{HeaderName, HeaderValue};
 use percent_encoding::percent_decode_str;
-use refquorum_cluster::Repository;
+use refquorum_cluster::{Credential, Repository, Writer};
 use refquorum_types::RepositoryName;
 use serde::de::DeserializeOwned;
 
@@ -59,8 +59,8 @@ pub(crate) struct Call<'a> {
     pub request_id: RequestId,
     /// The number of other nodes that the request has passed.
     pub hop_count: u8,
-    /// False on a node that a peer has called, and once the commands of a push have arrived.
-    pub checks_expiry: bool,
+    /// Skips the expiry checks on a node that a peer has called, and once the commands of a push have arrived.
+    pub credential: Credential,
     pub received_at: Instant,
     /// The decompressed body. It is empty for a push, which reads its body itself.
     pub body: Bytes,
@@ -103,18 +103,20 @@ impl Call<'_> {
     /// Opens the local replica that this node last knew under `name`, if the token is for it. Reads and updates
     /// confirm the name themselves. Pass the result of the request to [`confirm_answer`].
     pub async fn open_cached_repository(&self, name: &RepositoryName) -> Result<Repository> {
-        let mut repository = self.server.cluster.repositories.open_repository(name, self.hop_count).await?;
-        if self.head.method == http::Method::POST {
-            repository.set_token_check(self.build_token_check());
-            if !self.claims.is_admin() {
-                repository.set_write_prefixes(self.claims.get_write_scope().iterate_prefixes());
-            }
-        }
-        repository.set_proxied_write(self.head.extensions.get().copied());
+        let repository = self.server.cluster.repositories.open_repository(name, self.hop_count).await?;
         match self.claims.check_key(&repository.get_token_key()) {
             Ok(()) => Ok(repository),
             Err(error) => confirm_answer(&repository, Err(error)).await,
         }
+    }
+
+    /// Returns what an update of refs needs to know of this request.
+    pub fn build_writer(&self) -> Writer {
+        let mut writer = Writer::new(self.credential, self.head.extensions.get().copied());
+        if !self.claims.is_admin() {
+            writer.set_write_prefixes(self.claims.get_write_scope().iterate_prefixes());
+        }
+        writer
     }
 
     /// Returns the time since the first node received the request.

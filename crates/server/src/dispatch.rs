@@ -7,12 +7,11 @@ use bytes::Bytes;
 use http::header::AUTHORIZATION;
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Request, StatusCode};
-use refquorum_cluster::{Error as ClusterError, WriterToken};
+use refquorum_cluster::Error as ClusterError;
 use refquorum_git::upload_pack::ProtocolVersion;
 use refquorum_transport::Body;
 use refquorum_types::RepositoryName;
 
-use crate::access::check_arriving_token;
 use crate::api::{audit, cluster, commits, contents, divergences, openapi, refs, repositories, tokens};
 use crate::body::RequestBody;
 use crate::call::{Call, Origin, RequestId, confirm_answer, parse_repository_name};
@@ -92,13 +91,15 @@ async fn serve_route(
     request_id: RequestId,
 ) -> Result<Response> {
     let hop_count = if let Origin::Peer { hop_count } = origin { hop_count } else { 0 };
-    let checks_expiry = hop_count == 0;
     if let Route::Public(route) = route {
         return serve_public_route(server, route);
     }
     admit_request(server, route, origin)?;
     let claims = server.tokens.verify_header(head.headers.get(AUTHORIZATION))?;
-    check_arriving_token(server, &claims, checks_expiry).await?;
+    // Only the node that the client called checks the expiry, so that it can proxy an upload that began in time.
+    let credential = claims.build_credential();
+    let credential = if hop_count == 0 { credential } else { credential.skip_expiry_checks() };
+    server.cluster.context.check_arriving_credential(credential).await?;
     let (spec, name) =
         (route.get_spec(), route.get_repository_name().map(parse_repository_name).transpose()?);
     name.as_ref().map_or_else(|| claims.check_admin(), |name| claims.check_repository(name))?;
@@ -116,7 +117,7 @@ async fn serve_route(
         claims: &claims,
         request_id,
         hop_count,
-        checks_expiry,
+        credential,
         received_at: Instant::now(),
         body: Bytes::new(),
     };
@@ -187,11 +188,7 @@ async fn serve_call(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryNa
                 let is_batched = is_read && std::mem::take(&mut is_first_attempt);
                 serve_repository_route(call, name, route, is_batched).await
             }
-            (Route::Admin(route), _) => {
-                let token =
-                    WriterToken { id: call.claims.get_id(), expires_at: call.claims.get_expiry_time() };
-                token.authorize_writes(Box::pin(serve_admin_route(call, route))).await
-            }
+            (Route::Admin(route), _) => Box::pin(serve_admin_route(call, route)).await,
             _ => unreachable!("the other routes have returned"),
         };
         match result {

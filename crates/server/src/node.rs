@@ -106,9 +106,13 @@ impl Server {
             Some((files, acceptor)) => load_acceptor(files).map(|loaded| *acceptor.write() = loaded),
             None => Ok(()),
         };
+        let replace_keys = |keys| {
+            self.cluster.context.set_token_keys(&keys);
+            self.tokens.replace_keys(keys);
+        };
         let token_keys = TokenKeys::load_file(&config.token_key_file);
         let results = [
-            ("token keys", token_keys.map(|keys| self.tokens.replace_keys(keys)).map_err(NodeError::from)),
+            ("token keys", token_keys.map(replace_keys).map_err(NodeError::from)),
             ("HTTPS certificate", reload_certificate()),
             ("peer certificates", self.cluster.reload_credentials().map_err(NodeError::from)),
         ];
@@ -125,12 +129,13 @@ impl Server {
 pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     let install_handler = |kind| signal(kind).map_err(NodeError::Signal);
     let mut hangups = install_handler(SignalKind::hangup())?;
-    let tokens = TokenAuthority::new(TokenKeys::load_file(&config.token_key_file)?);
+    let token_keys = TokenKeys::load_file(&config.token_key_file)?;
     let tls_acceptor = config.http.tls.as_ref().map(load_acceptor).transpose()?.map(RwLock::new);
     let address = config.http.listen_address;
     let connections = ConnectionTable::new(&config.limits);
     let executors = Executors::start_threads(config.worker_threads).map_err(NodeError::Thread)?;
     let cluster = Cluster::start_node(config).await?;
+    cluster.context.set_token_keys(&token_keys);
 
     let (mut terminations, mut interrupts) =
         (install_handler(SignalKind::terminate())?, install_handler(SignalKind::interrupt())?);
@@ -150,7 +155,7 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
             cluster.repositories.has_contention.clone(),
         ),
         cluster,
-        tokens,
+        tokens: TokenAuthority::new(token_keys),
         tls_acceptor,
         connections,
         executors,

@@ -16,7 +16,8 @@ use refquorum_types::RefName;
 use tokio::sync::{OwnedMutexGuard, Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
-use self::concurrency_limit::{ConcurrencyLimit, LimitPermit};
+use self::concurrency_limit::ConcurrencyLimit;
+pub(crate) use self::concurrency_limit::LimitPermit;
 use self::growth::GrowthCounter;
 use self::starvation::StarvationTracker;
 use crate::{Error, Result};

@@ -242,11 +242,16 @@ mod tests {
         request.execute(service, NodeId::from_name("b")).await.unwrap();
         storage.wait_until_indexed(storage.get_last_position()).await;
 
-        let token = crate::WriterToken { id: 1, expires_at: u64::MAX };
-        cluster.membership.revoke_token(token.id, token.expires_at).await.unwrap();
-        let resolution =
-            service.resolve_divergence(crate::divergence::format_id(&repository), "a", true, None);
-        let error = token.authorize_writes(resolution).await.unwrap_err();
+        let credential = TestNode::issue_credential(&nodes);
+        nodes[0].revoke_credential(credential).await;
+        let resolution = service.resolve_divergence(
+            credential,
+            crate::divergence::format_id(&repository),
+            "a",
+            true,
+            None,
+        );
+        let error = resolution.await.unwrap_err();
         assert_eq!(error.to_string(), crate::Error::RevokedToken.to_string());
         assert!(cluster.replicas.open_replica(&repository).await.unwrap().get_divergence().is_some());
     }

@@ -11,7 +11,7 @@ use super::*;
 use crate::encoding::encode_value;
 use crate::repository::history::entries::{HISTORY_PREFIX, build_key_prefix};
 use crate::test_node::{TestNode, wait_until};
-use crate::{RefUpdate, Repository, RepositorySettings};
+use crate::{Credential, RefUpdate, Repository, RepositorySettings};
 
 /// A tag, its new version, its old and new value, and the microseconds since the first change. Value 0 is absent.
 type Change = (&'static str, u64, u8, u8, u64);
@@ -55,7 +55,14 @@ async fn push_values(repository: &Repository, updates: &[(&str, u8, u8)]) {
     };
     let updates: Vec<_> = updates.iter().map(build_update).collect();
     let pack = PackData::Memory(writer.finish_pack().unwrap().into());
-    assert!(repository.update_refs(&updates, true, Some(pack)).await.unwrap().iter().all(Result::is_ok));
+    assert!(
+        repository
+            .update_refs(&TestNode::build_writer(), &updates, true, Some(pack))
+            .await
+            .unwrap()
+            .iter()
+            .all(Result::is_ok)
+    );
 }
 
 /// Returns five replicas with the merged registers. The first two have the history of the discarded side.
@@ -63,7 +70,7 @@ async fn create_replicas() -> (Vec<TestNode>, Vec<Repository>) {
     let (nodes, name) = (TestNode::start_cluster().await, RepositoryName::parse_str("a/b").unwrap());
     let default_branch = RefName::from_trusted("refs/heads/main");
     let settings = RepositorySettings { default_branch, object_format: ObjectFormat::Sha1 };
-    nodes[0].cluster.repositories.create_repository(&name, settings).await.unwrap();
+    nodes[0].cluster.repositories.create_repository(Credential::for_node(), &name, settings).await.unwrap();
     let mut replicas = Vec::new();
     for node in &nodes {
         replicas.push(node.cluster.repositories.open_repository(&name, 2).await.unwrap());
@@ -134,6 +141,7 @@ async fn resolve_divergence(nodes: &[TestNode], replicas: &[Repository], index: 
 
     service
         .resolve_divergence(
+            Credential::for_node(),
             format_id(id),
             &service.get_context().config.name,
             true,

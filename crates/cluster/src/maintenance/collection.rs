@@ -15,7 +15,7 @@ use crate::replica_host::{ReplicaHandle, ReplicaHost, read_stored_value};
 use crate::repository::catalog::expiry::read_expiry_time;
 use crate::repository::catalog::{ROOT_NAME, is_deletion_marker};
 use crate::repository::history::{is_expired, prune_history, visit_history_oids};
-use crate::{Error, NodeContext, Repositories, Repository, Result};
+use crate::{ConfirmedRepository, Error, NodeContext, Repositories, Result};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Due collections that one poll examines. The next poll continues after them.
@@ -49,7 +49,7 @@ pub(crate) enum CollectionMode {
     Exhaustive,
 }
 
-impl Repository {
+impl ConfirmedRepository {
     /// Removes this replica's unreachable objects, frees their space and returns their count. Values that a
     /// ref had within `retention`, by default the configured one, count as reachable.
     pub async fn collect_garbage(&self, retention: Option<Duration>) -> Result<u64> {
@@ -295,6 +295,7 @@ mod tests {
     use refquorum_types::{ObjectFormat, RefName, RepositoryName};
 
     use super::*;
+    use crate::Credential;
     use crate::RepositorySettings;
     use crate::repository::history::entries::{HistoryEntry, build_key, encode_entry};
     use crate::test_node::TestNode;
@@ -306,7 +307,7 @@ mod tests {
             (&nodes[0].cluster.repositories, RefName::from_trusted("refs/heads/main"));
         let settings =
             RepositorySettings { default_branch: ref_name.clone(), object_format: ObjectFormat::Sha1 };
-        repositories.create_repository(&name, settings).await.unwrap();
+        repositories.create_repository(Credential::for_node(), &name, settings).await.unwrap();
         let handle = repositories.open_repository(&name, 0).await.unwrap().handle;
         let (collector, mut batch, entry_count) = (repositories.collector.clone(), StateBatch::new(), 5000);
         for version in 0..entry_count {
@@ -336,16 +337,16 @@ mod tests {
         let (repositories, default_branch) =
             (&nodes[0].cluster.repositories, RefName::from_trusted("refs/heads/main"));
         let settings = RepositorySettings { default_branch, object_format: ObjectFormat::Sha1 };
-        repositories.create_repository(&name, settings).await.unwrap();
+        repositories.create_repository(Credential::for_node(), &name, settings).await.unwrap();
         let (repository, mut batch) =
             (repositories.open_repository(&name, 0).await.unwrap(), StateBatch::new());
         batch.put_key(&build_key(&RefName::from_trusted("refs/heads/a"), 1), b"");
         let storage = &repositories.context.storage;
         storage.wait_until_indexed(storage.append_batch(repository.get_id(), batch)).await;
 
-        let result = repository.collect_garbage(None).await;
+        let result = TestNode::collect_garbage(&repository, None).await;
         assert!(matches!(result, Err(Error::Io(_))), "result={result:?}");
-        let result = repository.collect_garbage(Some(Duration::ZERO)).await;
+        let result = TestNode::collect_garbage(&repository, Some(Duration::ZERO)).await;
         assert!(matches!(result, Err(Error::OutcomeUnknown(_))), "result={result:?}");
     }
 }

@@ -29,7 +29,7 @@ use crate::repository::catalog::{ROOT_NAME, is_deletion_marker};
 use crate::repository::history::fallback_values::FindRetainedValues;
 use crate::repository::history::{FindAbsentEntries, HORIZON_NAME, Horizon};
 use crate::rpc::{Router, Rpc, RpcResult, Service};
-use crate::{Error, NodeContext, Repository, Result};
+use crate::{ConfirmedRepository, Error, NodeContext, Repository, Result};
 
 /// How long a node waits to vote in a group whose data it holds, or to have removed that data.
 const SEAT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -126,16 +126,17 @@ fn is_assigned(map: &ClusterMap, group: GroupId, node: NodeId) -> bool {
         || map.pending_moves.get(&group).is_some_and(|pending| pending.to == node)
 }
 
-impl Repository {
+impl ConfirmedRepository {
     /// Like [`Self::collect_garbage`] on every replica, after which no node has the bytes of a removed object.
     /// Returns the replicas in the order of their names.
     pub async fn erase_garbage(&self, retention: Option<Duration>) -> Result<Vec<ReplicaErasure>> {
-        self.read_refs([]).await?;
         self.purge_history(retention, true).await?;
         let result = self.repositories.collector.erase_garbage(vec![self.get_id().clone()], retention).await;
         result.map_err(|failures| Error::OutcomeUnknown(format!("{failures}; repeat the collection")))
     }
+}
 
+impl Repository {
     /// Delays a pin of unreachable objects whose pins an erasure waits for, until its next collection has ended.
     /// Repeated requests could otherwise keep them forever.
     pub(crate) async fn wait_for_erasure_pass(&self, oids: &[ObjectId]) {
@@ -453,6 +454,7 @@ mod tests {
     use refquorum_types::{ObjectFormat, RepositoryName};
 
     use super::*;
+    use crate::Credential;
     use crate::test_node::TestNode;
     use crate::{MAX_INLINE_PACK_SIZE, PurgeScope, RefUpdate, RepositorySettings};
 
@@ -463,7 +465,11 @@ mod tests {
         let (repositories, object_format) = (&nodes[0].cluster.repositories, ObjectFormat::Sha1);
         let default_branch = RefName::from_trusted("refs/heads/main");
         repositories
-            .create_repository(&name, RepositorySettings { default_branch, object_format })
+            .create_repository(
+                Credential::for_node(),
+                &name,
+                RepositorySettings { default_branch, object_format },
+            )
             .await
             .unwrap();
         let mut repository = repositories.open_repository(&name, 0).await.unwrap();
@@ -479,10 +485,11 @@ mod tests {
         let threads = &repository.handle.admission.validation_threads;
         let permits = threads.acquire_many(threads.available_permits() as u32).await.unwrap();
         let purge = async {
-            repositories.purge_repositories(&name, PurgeScope::All).await.unwrap();
+            repositories.purge_repositories(Credential::for_node(), &name, PurgeScope::All).await.unwrap();
             drop(permits);
         };
-        let (result, ()) = tokio::join!(repository.update_refs(&updates, true, Some(pack)), purge);
+        let writer = TestNode::build_writer();
+        let (result, ()) = tokio::join!(repository.update_refs(&writer, &updates, true, Some(pack)), purge);
         assert!(matches!(result, Err(Error::Moved)), "result={result:?}");
         for node in &nodes {
             let objects = node.cluster.context.storage.open_objects(repository.get_id());

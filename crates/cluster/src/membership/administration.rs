@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::MembershipDriver;
 use crate::repository::catalog::name_repair::list_unchecked_groups;
 use crate::rpc::{Rpc, RpcResult, Service};
-use crate::{Error, Result};
+use crate::{Credential, Error, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NodeCommand {
@@ -192,7 +192,12 @@ impl MembershipDriver {
     }
 
     /// Commits `command` and returns the new version of the map. The seats move in the background.
-    pub async fn change_node(self: &Arc<Self>, name: &str, command: NodeCommand) -> Result<u64> {
+    pub async fn change_node(
+        self: &Arc<Self>,
+        credential: Credential,
+        name: &str,
+        command: NodeCommand,
+    ) -> Result<u64> {
         let edit = |map: &ClusterMap| {
             let node = find_node(map, name)?;
             Ok(Some(match command {
@@ -202,13 +207,14 @@ impl MembershipDriver {
                 NodeCommand::Remove => map.remove_node(node)?,
             }))
         };
-        self.update_map(edit).await
+        self.update_map(credential, edit).await
     }
 
     /// Reserves the named nodes for `group`, or with `None` ends the reservation.
     /// Returns the new version of the map.
     pub async fn dedicate_group(
         self: &Arc<Self>,
+        credential: Credential,
         group: GroupId,
         node_names: Option<&[String]>,
     ) -> Result<u64> {
@@ -220,6 +226,6 @@ impl MembershipDriver {
             })?;
             Ok(Some(map.dedicate_group(group, nodes)?))
         };
-        self.update_map(edit).await
+        self.update_map(credential, edit).await
     }
 }

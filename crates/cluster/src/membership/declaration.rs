@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::MembershipDriver;
 use super::administration::find_node;
 use crate::rpc::{Rpc, RpcResult, Service};
-use crate::{Error, Result};
+use crate::{Credential, Error, Result};
 
 /// Makes a pending declaration durable on the receiver, which then passes it on.
 #[derive(Serialize, Deserialize)]
@@ -31,7 +31,12 @@ impl Rpc for RecordDeclaration {
 impl MembershipDriver {
     /// Lets the merges after unverified starts proceed without the unreachable node `name`, and marks it dead. This
     /// needs no voter. Returns the version of the map under which the declaration holds.
-    pub async fn declare_node_lost(self: &Arc<Self>, name: &str, accepts_data_loss: bool) -> Result<u64> {
+    pub async fn declare_node_lost(
+        self: &Arc<Self>,
+        credential: Credential,
+        name: &str,
+        accepts_data_loss: bool,
+    ) -> Result<u64> {
         let (context, map) = (&*self.context, self.context.require_map()?);
         let (node, view) = (find_node(&map, name)?, context.membership.get_view());
         if view.is_reachable(context, node) {
@@ -42,7 +47,7 @@ impl MembershipDriver {
         let edit = |map: &ClusterMap| {
             Ok(Some(context.membership.get_view().add_declaration(context, map, node, accepts_data_loss)?))
         };
-        match self.update_map(edit).await {
+        match self.update_map(credential, edit).await {
             Err(Error::NoQuorum(_)) => {}
             result => return result,
         }

@@ -13,6 +13,7 @@ use refquorum_types::{GroupId, NodeId, RepositoryId};
 use tokio::time::Instant;
 
 use super::MembershipDriver;
+use crate::Credential;
 
 const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -38,9 +39,11 @@ impl MembershipDriver {
                 else {
                     return Ok(());
                 };
-                self.update_map(|current| Ok((current.version == map.version).then(|| next.clone())))
-                    .await
-                    .map(drop)
+                self.update_map(Credential::for_node(), |current| {
+                    Ok((current.version == map.version).then(|| next.clone()))
+                })
+                .await
+                .map(drop)
             };
             if let Err(error) = step.await {
                 tracing::warn!(%error, "cannot commit a rebalancing step");

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::MembershipDriver;
+use crate::Credential;
 use crate::rpc::{Rpc, RpcResult, Service};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -48,7 +49,7 @@ impl Rpc for RegisterNode {
             }))
         };
         if !batch.is_empty() {
-            driver.update_map(register_nodes).await?;
+            driver.update_map(Credential::for_node(), register_nodes).await?;
         }
         Ok(())
     }

@@ -10,30 +10,35 @@ use tokio::time::Instant;
 use super::synchronization::REVOCATION_REGISTER;
 use super::{Membership, MembershipDriver};
 use crate::replica_host::revocation::CONFIRMATION_LIFETIME;
-use crate::{Error, NodeContext, Result};
+use crate::{Credential, Error, NodeContext, Result};
 
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const COMMIT_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 impl MembershipDriver {
-    /// Revokes the token `id`, which expires at the Unix time `expires_at`. After a success, no node serves a
-    /// new request with it. After an unknown outcome, call [`Self::keep_revocation`].
-    pub async fn revoke_token(self: &Arc<Self>, id: u128, expires_at: u64) -> Result<()> {
-        self.revoke_tokens(&[(id, expires_at)], false).await
-    }
-
-    /// Like [`Self::revoke_token`], for several ids with their expiry times. `is_restore` raises the limit of the list.
-    pub async fn revoke_tokens(self: &Arc<Self>, tokens: &[(u128, u64)], is_restore: bool) -> Result<()> {
-        let version = self.commit_revocations(tokens, is_restore).await?;
+    /// Revokes `tokens`, each an id with its Unix time of expiry. After a success, no node serves a new request with
+    /// one. After an unknown outcome, call [`Self::keep_revocation`]. `is_restore` raises the limit of the list.
+    pub async fn revoke_tokens(
+        self: &Arc<Self>,
+        credential: Credential,
+        tokens: &[(u128, u64)],
+        is_restore: bool,
+    ) -> Result<()> {
+        let version = self.commit_revocations(credential, tokens, is_restore).await?;
         self.wait_until_enforced(version).await
     }
 
     /// Returns the id and the expiry time of each unexpired token whose revocation was acknowledged before the call.
     pub async fn list_revoked_tokens(self: &Arc<Self>) -> Result<Vec<(u128, u64)>> {
         let adopted = self.context.membership.view.load().state.revocations.clone();
-        let read =
-            self.update_system_register(REVOCATION_REGISTER, adopted, |list| list.version, |_| Ok(None));
+        let read = self.update_system_register(
+            Credential::for_node(),
+            REVOCATION_REGISTER,
+            adopted,
+            |list| list.version,
+            |_| Ok(None),
+        );
         Ok(read.await?.list_tokens())
     }
 
@@ -53,7 +58,7 @@ impl MembershipDriver {
                 .wait_for(|()| membership.view.load().state.revocations.has_uncommitted_entries)
                 .await
                 .ok();
-            if let Err(error) = self.commit_revocations(&[], false).await {
+            if let Err(error) = self.commit_revocations(Credential::for_node(), &[], false).await {
                 tracing::debug!(%error, "cannot commit the merged revocation list");
             }
             tokio::time::sleep(COMMIT_RETRY_INTERVAL).await;
@@ -61,7 +66,12 @@ impl MembershipDriver {
     }
 
     /// Adds this node's entries and `tokens` to the register, broadcasts the list, and returns its version.
-    async fn commit_revocations(self: &Arc<Self>, tokens: &[(u128, u64)], is_restore: bool) -> Result<u64> {
+    async fn commit_revocations(
+        self: &Arc<Self>,
+        credential: Credential,
+        tokens: &[(u128, u64)],
+        is_restore: bool,
+    ) -> Result<u64> {
         let adopted = self.context.membership.view.load().state.revocations.clone();
         let now = self
             .context
@@ -74,7 +84,13 @@ impl MembershipDriver {
             Ok(list.build_next_version(&adopted, tokens.iter().copied(), now, bypass_version, is_restore)?)
         };
         let revocations = self
-            .update_system_register(REVOCATION_REGISTER, adopted.clone(), |list| list.version, edit_list)
+            .update_system_register(
+                credential,
+                REVOCATION_REGISTER,
+                adopted.clone(),
+                |list| list.version,
+                edit_list,
+            )
             .await?;
         let version = revocations.version;
         self.broadcast_update(None, Some(revocations)).await?;

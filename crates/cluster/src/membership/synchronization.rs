@@ -18,7 +18,7 @@ use crate::encoding::{decode_for_update, decode_value, encode_value};
 use crate::replica_host::read_stored_value;
 use crate::replica_host::register::{ReadRegister, SwapRegister};
 use crate::rpc::{Rpc, RpcResult, Service};
-use crate::{Error, Result};
+use crate::{Credential, Error, Result};
 
 pub(crate) const MAP_REGISTER: &str = "map";
 pub(crate) const REVOCATION_REGISTER: &str = "revocations";
@@ -178,6 +178,7 @@ impl MembershipDriver {
     /// `T` retains its unknown fields, and a value that has any is not replaced.
     pub(crate) async fn update_system_register<T: Serialize + DeserializeOwned>(
         self: &Arc<Self>,
+        credential: Credential,
         name: &str,
         adopted: Arc<T>,
         get_version: fn(&T) -> u64,
@@ -196,7 +197,10 @@ impl MembershipDriver {
             let (repository, name) = (repository.clone(), name.clone());
             if self
                 .replicas
-                .swap_register(SwapRegister { repository, name, expected, new, removes_descendants: false })
+                .swap_register(
+                    credential,
+                    SwapRegister { repository, name, expected, new, removes_descendants: false },
+                )
                 .await?
             {
                 return Ok(Arc::new(value));
@@ -208,13 +212,20 @@ impl MembershipDriver {
     /// Commits the result of `edit`, unless that is `None`, and returns the version of the committed map.
     pub(crate) async fn update_map(
         self: &Arc<Self>,
+        credential: Credential,
         edit: impl Fn(&ClusterMap) -> Result<Option<ClusterMap>>,
     ) -> Result<u64> {
         let is_edited = AtomicBool::new(false);
         let edit =
             |map: &ClusterMap| edit(map).inspect(|next| is_edited.store(next.is_some(), Ordering::Relaxed));
         let map = self
-            .update_system_register(MAP_REGISTER, self.context.require_map()?, |map| map.version, edit)
+            .update_system_register(
+                credential,
+                MAP_REGISTER,
+                self.context.require_map()?,
+                |map| map.version,
+                edit,
+            )
             .await?;
         // A value that was only read has not passed `writes_bypassed_map`.
         if is_edited.into_inner() {

@@ -13,7 +13,7 @@ use super::unreadable_refs::DamageReport;
 use crate::membership::administration::find_node;
 use crate::membership::{MembershipDriver, RelatedRef, UnreadableRef};
 use crate::rpc::{Rpc, RpcResult, Service};
-use crate::{Error, RelatedRefsAction, Result};
+use crate::{Credential, Error, RelatedRefsAction, Result};
 
 #[derive(Debug, Serialize)]
 pub struct RecoveryReport {
@@ -72,6 +72,7 @@ impl MembershipDriver {
     /// `lost_node_names` are unreachable nodes whose data is discarded. This needs no majority of voters.
     pub async fn recover_groups(
         self: &Arc<Self>,
+        credential: Credential,
         lost_node_names: &[String],
         accepts_data_loss: bool,
         action: Option<RelatedRefsAction>,
@@ -111,7 +112,7 @@ impl MembershipDriver {
             self.broadcast_update(Some(map.clone()), Some(revocations)).await?;
             map.version
         } else {
-            self.update_map(|map| Ok(Some(plan.edit_map(map, generation)?))).await?
+            self.update_map(credential, |map| Ok(Some(plan.edit_map(map, generation)?))).await?
         };
         tracing::warn!(
             group_count = groups.len(),

@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
 use super::register_space::RegisterChange;
-use super::revocation::WriterToken;
 use super::{ReadOptions, ReplicaHost};
+use crate::credential::RevocationKey;
 use crate::repository::claims::{Claim, Claims};
 use crate::rpc::{Rpc, RpcResult, Service};
-use crate::{Error, Result};
+use crate::{Credential, Error, Result};
 
 /// Selects `name` without the registers in its directory. No register name contains a NUL.
 pub(crate) fn select_register(name: &RefName) -> Selector {
@@ -97,7 +97,7 @@ pub(crate) enum SwapOutcome {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct AuthorizedSwap {
     swap: SwapRegister,
-    token: Option<WriterToken>,
+    token: Option<RevocationKey>,
 }
 
 impl Rpc for AuthorizedSwap {
@@ -201,10 +201,14 @@ impl ReplicaHost {
         Err(self.context.build_no_quorum_error(NO_REPLICA_MESSAGE))
     }
 
-    /// Returns whether the register held the expected value. Within [`WriterToken::authorize_writes`], it fails if
-    /// that token is revoked before the swap is proposed.
-    pub(crate) async fn swap_register(self: &Arc<Self>, swap: SwapRegister) -> Result<bool> {
-        let request = AuthorizedSwap { swap, token: WriterToken::get_current() };
+    /// Returns whether the register held the expected value. Fails if `credential` is revoked before the swap is
+    /// proposed. A request of several swaps continues after the expiry of its token.
+    pub(crate) async fn swap_register(
+        self: &Arc<Self>,
+        credential: Credential,
+        swap: SwapRegister,
+    ) -> Result<bool> {
+        let request = AuthorizedSwap { swap, token: credential.get_revocation_key() };
         for node in self.list_coordinators_by_space(request.swap.repository.group) {
             match self.call_node(node, request.clone()).await {
                 Ok(SwapOutcome::Swapped) => return Ok(true),

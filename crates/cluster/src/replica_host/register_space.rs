@@ -37,12 +37,13 @@ impl RegisterChange {
         repository: &RepositoryId,
         writes: impl Iterator<Item = (&'a RefName, Option<&'a Value>)>,
     ) -> Self {
+        let mut writes_horizon = false;
         writes.fold(Self::default(), |change, (name, value)| {
+            // The write that follows the horizon only orders it with the root.
+            writes_horizon |= name.as_str() == HORIZON_NAME;
             let kind = match (&repository.key, value) {
                 (RepositoryKey::Git { .. }, Some(Value::Object(_))) => ChangeKind::Growth,
-                (RepositoryKey::Git { .. }, _)
-                    if name.as_str() == HORIZON_NAME || is_deletion_marker(name, value) =>
-                {
+                (RepositoryKey::Git { .. }, _) if writes_horizon || is_deletion_marker(name, value) => {
                     ChangeKind::Essential
                 }
                 (RepositoryKey::CatalogEntry(_), Some(_)) => ChangeKind::Growth,

@@ -19,34 +19,13 @@ use smallvec::smallvec;
 
 use super::register::select_register;
 use super::{ReadOptions, ReplicaHandle, ReplicaHost};
+use crate::credential::RevocationKey;
 use crate::rpc::{Rpc, RpcResult};
 use crate::{Error, Result};
 
 pub(crate) const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(2);
 /// How long a read waits for a revocation list that its barrier has revealed.
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(1);
-
-tokio::task_local! {
-    static WRITER_TOKEN: WriterToken;
-}
-
-/// The token of a request that writes the catalog or a system register, possibly in several steps.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct WriterToken {
-    pub id: u128,
-    pub expires_at: u64,
-}
-
-impl WriterToken {
-    /// Runs `request`. The replica that coordinates one of its swaps proposes it only if the token is not revoked.
-    pub async fn authorize_writes<T>(self, request: impl Future<Output = T>) -> T {
-        WRITER_TOKEN.scope(self, request).await
-    }
-
-    pub(crate) fn get_current() -> Option<Self> {
-        WRITER_TOKEN.try_with(|token| *token).ok()
-    }
-}
 
 /// Times at which barriers of one group began, in milliseconds since the start of the node.
 #[derive(Default)]
@@ -178,9 +157,9 @@ impl ReplicaHost {
     pub(crate) async fn check_token(
         self: &Arc<Self>,
         repository: RepositoryId,
-        token_id: u128,
-        expires_at: u64,
+        token: Option<RevocationKey>,
     ) -> Result<()> {
+        let Some(RevocationKey { id: token_id, expires_at }) = token else { return Ok(()) };
         let request = CheckToken { repository, token_id, expires_at };
         match self.call_coordinator(request.repository.group, |_| request.clone()).await? {
             true => Err(Error::RevokedToken),
@@ -204,11 +183,11 @@ mod tests {
         revocations.announced_version.store(u64::MAX, Release);
         revocations.get_confirmation(repository.group).valid_until.store(0, Release);
 
-        let token = WriterToken { id: 1, expires_at: u64::MAX };
-        let check_result = replicas.check_token(repository.clone(), token.id, token.expires_at).await;
+        let credential = TestNode::issue_credential(&nodes);
+        let check_result = replicas.check_token(repository.clone(), credential.get_revocation_key()).await;
         let (name, new) = (RefName::from_trusted("test"), Some("value".into()));
         let swap = SwapRegister { repository, name, expected: None, new, removes_descendants: false };
-        let results = (check_result, token.authorize_writes(replicas.swap_register(swap)).await);
+        let results = (check_result, replicas.swap_register(credential, swap).await);
         assert!(matches!(results, (Ok(()), Ok(true))), "results={results:?}");
     }
 }

@@ -1,9 +1,9 @@
 //! What clients do with repositories: the catalog, reads, updates, receipts, history and collection.
 
-mod access;
 pub(crate) mod catalog;
 pub(crate) mod claims;
 mod clone_tips;
+pub(crate) mod confirmed;
 mod group_query;
 pub(crate) mod history;
 mod inspection;
@@ -18,7 +18,8 @@ mod update;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-pub use self::access::TokenCheck;
+use refquorum_types::{RepositoryId, RepositoryName};
+
 use self::catalog::NameCache;
 pub use self::catalog::renamed::RenamedPage;
 pub use self::catalog::{MutableSettings, PurgeScope, RepositorySettings};
@@ -26,6 +27,7 @@ use self::claims::Claims;
 pub use self::claims::ProxiedWrite;
 use self::clone_tips::CloneTips;
 pub use self::clone_tips::ReceivedTip;
+pub use self::confirmed::ConfirmedRepository;
 pub use self::history::{HistoryCursor, HistoryPage, RefChange};
 pub use self::inspection::{ReplicaDescription, ReplicaState};
 pub use self::listing::RepositoryPage;
@@ -33,14 +35,14 @@ pub use self::reads::Repository;
 pub use self::receipts::{Receipt, RequestDigest};
 pub use self::snapshot::RefSnapshot;
 use self::unshallowed_commits::UnshallowedCommits;
-pub use self::update::{MAX_INLINE_PACK_SIZE, RefError, RefUpdate};
-use crate::NodeContext;
+pub use self::update::{MAX_INLINE_PACK_SIZE, RefError, RefUpdate, Writer};
 pub use crate::maintenance::audit::UnclonableRef;
 pub(crate) use crate::maintenance::collection::Collector;
 pub use crate::maintenance::erasure::ReplicaErasure;
 use crate::object_transfer::ObjectTransfer;
 use crate::replica_host::ReplicaHost;
 use crate::rpc::{Router, Service};
+use crate::{Credential, NodeContext, Result};
 
 /// Creates, finds and lists repositories.
 pub struct Repositories {
@@ -96,6 +98,17 @@ impl Repositories {
             has_contention: Arc::default(),
             replicas,
         }
+    }
+
+    /// Fails if a revocation of `credential` was acknowledged before the call. It needs a majority of the group of
+    /// `name`, or without a name, of the system group.
+    pub async fn check_revocation(
+        &self,
+        credential: Credential,
+        name: Option<&RepositoryName>,
+    ) -> Result<()> {
+        let repository = name.map_or(Ok(RepositoryId::SYSTEM), |name| self.get_catalog_id(name))?;
+        self.replicas.check_token(repository, credential.get_revocation_key()).await
     }
 
     pub(crate) fn start_tasks(self: &Arc<Self>) {

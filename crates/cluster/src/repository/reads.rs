@@ -9,18 +9,20 @@ use refquorum_git::ObjectReader;
 use refquorum_replication::{Priority, ReadError, Registers, Selector, Value};
 use refquorum_storage::Pin;
 use refquorum_types::{NodeId, ObjectFormat, ObjectId, RefName, RefTarget, RepositoryId, RepositoryName};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use super::Repositories;
 use super::catalog::{CatalogEntry, ROOT_NAME};
 use crate::replica_host::register::select_register;
 use crate::replica_host::{Event, ReadOptions, ReplicaHandle};
-use crate::{Error, ProxiedWrite, RefSnapshot, Result, TokenCheck};
+use crate::{Error, MutableSettings, RefSnapshot, Result};
 
 /// A push advertisement prepares ballots for at most this many scopes.
 const MAX_PREPARED_SCOPE_COUNT: usize = 2;
 /// A scope with more registers is probably shared by many writers, whose ballots a Prepare would void.
 const MAX_PREPARED_REGISTER_COUNT: usize = 64;
+/// With a slower disk, `stored_bytes` omits the newest packs.
+const INDEX_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The reads through one opened [`Repository`] and its clones. Each read checks the root.
 #[derive(Default)]
@@ -37,24 +39,12 @@ pub struct Repository {
     pub(crate) handle: Arc<ReplicaHandle>,
     pub(crate) entry: Arc<CatalogEntry>,
     pub(crate) hop_count: u8,
-    pub(crate) proxied_write: Option<ProxiedWrite>,
-    pub(crate) token_check: Option<TokenCheck>,
     pub(crate) root_check: Arc<RootCheck>,
-    /// See [`Self::set_write_prefixes`].
-    pub(crate) limited_prefixes: smallvec::SmallVec<[Arc<str>; 1]>,
-    pub(crate) namespace_prefixes: smallvec::SmallVec<[Arc<str>; 1]>,
     /// Set by [`Self::confirm_all_refs`].
     pub(crate) has_full_barrier: bool,
-    /// Set for an administrator's import. See [`refquorum_git::Limits::allows_unordered_trees`].
-    pub allows_unordered_trees: bool,
 }
 
 impl Repository {
-    /// Must be called before an update for a request that has a [`ProxiedWrite`] extension.
-    pub fn set_proxied_write(&mut self, write: Option<ProxiedWrite>) {
-        self.proxied_write = write;
-    }
-
     /// Returns the number of other nodes that the request has passed.
     pub fn get_hop_count(&self) -> u8 {
         self.hop_count
@@ -95,6 +85,15 @@ impl Repository {
         Ok(self.repositories.transfer.pin_objects(&self.handle.transfer, oids).await?)
     }
 
+    /// Returns the compressed size of the objects in this replica, including the unreachable ones.
+    pub async fn read_stored_bytes(&self) -> Result<u64> {
+        let storage = &self.repositories.context.storage;
+        tokio::time::timeout(INDEX_TIMEOUT, storage.wait_until_indexed(storage.get_last_position()))
+            .await
+            .ok();
+        Ok(storage.get_object_usage(&self.handle.id)?.stored_bytes)
+    }
+
     /// Returns the local refs without a barrier. They may be outdated, so they serve only as a hint.
     pub fn get_local_refs(&self) -> RefSnapshot {
         RefSnapshot(self.handle.get_registers())
@@ -131,9 +130,17 @@ impl Repository {
         self.check_root(&self.handle.get_registers()).is_ok()
     }
 
-    pub(crate) fn check_root(&self, registers: &Registers) -> Result<()> {
+    /// Returns the settings in `registers`. Fails if the repository does not have its name in them.
+    pub(crate) fn check_name(&self, registers: &Registers) -> Result<MutableSettings> {
         let root = registers.get_value(ROOT_NAME.as_str()).and_then(Value::get_data);
-        if self.entry.is_valid(root) { Ok(()) } else { Err(Error::Moved) }
+        self.entry.find_settings(root).ok_or(Error::Moved)
+    }
+
+    /// Like [`Self::check_name`], for a reader, which may have selected the default branch of the opening.
+    fn check_root(&self, registers: &Registers) -> Result<()> {
+        let is_unchanged =
+            self.check_name(registers)?.default_branch.is_none_or(|name| name == self.entry.default_branch);
+        if is_unchanged { Ok(()) } else { Err(Error::Moved) }
     }
 
     /// Returns once a read that began after the opening has shown that the name, which may have come from a cache,
@@ -151,7 +158,7 @@ impl Repository {
 
     async fn confirm_root_with(&self, options: ReadOptions) -> Result<()> {
         if !self.root_check.has_passed.load(Ordering::Acquire) {
-            Box::pin(self.run_read(SmallVec::new(), &[], options)).await?;
+            Box::pin(self.read_for_write(SmallVec::new(), options)).await?;
         }
         Ok(())
     }
@@ -179,7 +186,7 @@ impl Repository {
     /// Reads all refs after a write's request has arrived, so that the write needs no barrier of its own,
     /// and does not fail with [`Error::Elsewhere`].
     pub async fn confirm_all_refs(&mut self) -> Result<()> {
-        self.read_all_refs().await?;
+        self.read_for_write(smallvec![Selector::Prefix("".into())], self.get_read_options()).await?;
         self.has_full_barrier = true;
         Ok(())
     }
@@ -199,11 +206,32 @@ impl Repository {
         ReadOptions { waits_while_lagging: self.waits_while_lagging(), is_deferrable: false }
     }
 
-    pub(crate) async fn run_read(
+    fn run_read(
+        &self,
+        selectors: SmallVec<[Selector; 2]>,
+        scopes: &[RefName],
+        options: ReadOptions,
+    ) -> impl Future<Output = Result<RefSnapshot>> {
+        self.run_checked_read(selectors, scopes, options, Self::check_root)
+    }
+
+    /// Unlike other reads, this succeeds after a change of the default branch, which a write takes from its snapshot.
+    pub(super) fn read_for_write(
+        &self,
+        selectors: SmallVec<[Selector; 2]>,
+        options: ReadOptions,
+    ) -> impl Future<Output = Result<RefSnapshot>> {
+        self.run_checked_read(selectors, &[], options, |repository, registers| {
+            repository.check_name(registers).map(drop)
+        })
+    }
+
+    async fn run_checked_read(
         &self,
         mut selectors: SmallVec<[Selector; 2]>,
         scopes: &[RefName],
         options: ReadOptions,
+        check_registers: fn(&Self, &Registers) -> Result<()>,
     ) -> Result<RefSnapshot> {
         // Each remaining selector covers the root register.
         selectors.retain(|selector| match selector {
@@ -219,7 +247,7 @@ impl Repository {
         let read = self.repositories.replicas.read_registers(&self.handle, selectors.clone(), options, holds);
         match read.await {
             Ok(registers) => {
-                self.check_root(&registers)?;
+                check_registers(self, &registers)?;
                 if self.repositories.context.incomplete_replicas.contains_replica(&self.handle.id) {
                     Box::pin(self.check_selected_objects(&registers, &selectors, options)).await?;
                 }

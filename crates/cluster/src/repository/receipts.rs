@@ -12,7 +12,7 @@ use refquorum_types::{ObjectFormat, ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{decode_for_update, decode_value, encode_value};
-use crate::{RefError, RefUpdate, Repository, Result};
+use crate::{RefError, RefUpdate, Repository, Result, Writer};
 
 /// No ref is in this directory, because a component of a ref name cannot start with a period.
 const RECEIPT_PREFIX: &str = "refs/.receipts/";
@@ -189,6 +189,7 @@ impl Repository {
     /// evicted.
     pub async fn update_ref_once(
         &self,
+        writer: &Writer,
         update: &RefUpdate,
         BuiltCommit { oid, tree, parent_time, pack }: BuiltCommit,
         digest: RequestDigest,
@@ -229,7 +230,8 @@ impl Repository {
             let guard =
                 Guard { expected: registers.get_value(hashed_name.as_str()).cloned(), name: hashed_name };
             let (updates, pack) = (std::slice::from_ref(update), Some(PackData::Memory(pack.clone())));
-            let results = self.update_refs_and_registers(updates, commands, Some(guard), true, pack).await?;
+            let results =
+                self.update_refs_and_registers(writer, updates, commands, Some(guard), true, pack).await?;
             match find_final_result(results) {
                 // The rejection has made the local receipts current, so they are checked once more.
                 Some(Err(error @ RefError::Stale { .. })) => rejection = Some(error),
@@ -247,6 +249,7 @@ mod tests {
     use refquorum_types::RepositoryName;
 
     use super::*;
+    use crate::Credential;
     use crate::RepositorySettings;
     use crate::test_node::TestNode;
 
@@ -318,7 +321,7 @@ mod tests {
         let name = RepositoryName::parse_str("owner/name").unwrap();
         let default_branch = RefName::from_trusted("refs/heads/main");
         let settings = RepositorySettings { default_branch, object_format: ObjectFormat::Sha1 };
-        node.cluster.repositories.create_repository(&name, settings).await.unwrap();
+        node.cluster.repositories.create_repository(Credential::for_node(), &name, settings).await.unwrap();
         node.cluster.repositories.open_repository(&name, 0).await.unwrap()
     }
 
@@ -332,10 +335,15 @@ mod tests {
 
     async fn run_command(
         repository: &Repository,
+        writer: &Writer,
         command: Command,
         guard: Option<Guard>,
     ) -> Result<(), RefError> {
-        repository.update_refs_and_registers(&[], vec![command], guard, true, None).await.unwrap().remove(0)
+        repository
+            .update_refs_and_registers(writer, &[], vec![command], guard, true, None)
+            .await
+            .unwrap()
+            .remove(0)
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -345,15 +353,15 @@ mod tests {
             crate::Cluster::start_node(config).await.unwrap()
         })
         .await;
-        let mut repository = create_repository(&nodes[0]).await;
-        repository.set_write_prefixes(["refs/heads/a/".into()].iter());
+        let (repository, mut writer) = (create_repository(&nodes[0]).await, TestNode::build_writer());
+        writer.set_write_prefixes(["refs/heads/a/".into()].iter());
         let (now, full) = (SystemTime::now(), Err(RefError::ScopeFull { max_size: (8 << 20) / 100 }));
         for (index, time, expected) in
             [(0, now - RECEIPT_RETENTION, Ok(())), (1, now, Ok(())), (2, now, full)]
         {
             let name = build_register_name(&RefName::from_trusted(&format!("refs/heads/a/{index}")));
             assert_eq!(
-                run_command(&repository, build_creation(name, 50_000, time), None).await,
+                run_command(&repository, &writer, build_creation(name, 50_000, time), None).await,
                 expected,
                 "index={index}"
             );
@@ -367,7 +375,7 @@ mod tests {
         for (name, expected) in [("refs/heads/a", true), ("refs/heads/HEAD", false)] {
             let name = RefName::from_trusted(name);
             let command = build_creation(build_register_name(&name), 1, SystemTime::now());
-            run_command(&repository, command, None).await.unwrap();
+            run_command(&repository, &TestNode::build_writer(), command, None).await.unwrap();
             let receipt = repository.find_local_receipt(&name, RequestDigest([0; 16])).unwrap();
             assert_eq!(receipt.is_some(), expected, "name={name}");
         }
@@ -378,11 +386,16 @@ mod tests {
         let nodes = TestNode::start_cluster().await;
         let (repository, name) = (create_repository(&nodes[0]).await, RefName::from_trusted("refs/heads/a"));
         let guard = Guard { name: build_hashed_name(&name), expected: None };
-        run_command(&repository, build_creation(guard.name.clone(), 1, SystemTime::now()), None)
-            .await
-            .unwrap();
+        run_command(
+            &repository,
+            &TestNode::build_writer(),
+            build_creation(guard.name.clone(), 1, SystemTime::now()),
+            None,
+        )
+        .await
+        .unwrap();
         let command = build_creation(build_register_name(&name), 1, SystemTime::now());
-        let result = run_command(&repository, command, Some(guard)).await;
+        let result = run_command(&repository, &TestNode::build_writer(), command, Some(guard)).await;
         assert_eq!(find_final_result(vec![Err(RefError::AtomicFailure), result]), None);
         assert!(repository.find_local_receipt(&name, RequestDigest([0; 16])).unwrap().is_some());
         // The sweep reaches it by wraparound.

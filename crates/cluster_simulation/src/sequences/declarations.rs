@@ -3,11 +3,12 @@
 use futures_util::future::join;
 
 use super::*;
+use refquorum_cluster::Credential;
 
 impl Simulation {
     async fn try_declaration(&self, coordinator: &str, name: &'static str) -> bool {
         let declaration = run_command(self.get_machine(coordinator), async move |cluster| {
-            cluster.membership.declare_node_lost(name, false).await
+            cluster.membership.declare_node_lost(Credential::for_node(), name, false).await
         });
         declaration.await.is_ok()
     }

@@ -6,13 +6,14 @@ mod clocks;
 mod declarations;
 mod purges;
 mod recovery;
+mod renames;
 mod seats;
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use refquorum_check::history::{Request, Response};
-use refquorum_cluster::{ClusterStatus, NodeCommand, NodeStatus};
+use refquorum_cluster::{ClusterStatus, Credential, NodeCommand, NodeStatus};
 use refquorum_simulation::Violation;
 use refquorum_types::{NodeId, RepositoryName};
 use tokio::time::{Instant, sleep};
@@ -140,7 +141,7 @@ impl Simulation {
 
     async fn change_node_through(&self, coordinator: &str, name: &'static str, command: NodeCommand) {
         let change = run_command(self.get_machine(coordinator), async move |cluster| {
-            cluster.membership.change_node(name, command).await
+            cluster.membership.change_node(Credential::for_node(), name, command).await
         });
         change.await.unwrap();
     }

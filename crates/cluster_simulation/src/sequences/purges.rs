@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use futures_util::future::join;
-use refquorum_cluster::{Error, PurgeScope, RefUpdate};
+use refquorum_cluster::{Credential, Error, PurgeScope, RefUpdate, Writer};
 use refquorum_git::{CacheKey, Limits, ObjectCache, ObjectReader, PackData, index_pack};
 use refquorum_replication::Message;
 use refquorum_types::RefName;
@@ -139,7 +139,9 @@ fn failed_vote_keeps_no_value_beyond_a_purge_with_a_retention() {
             let mut repository = cluster.repositories.open_repository(&name, 0).await?;
             repository.confirm_all_refs().await?;
             sleep(PUSH_DURATION).await;
-            let result = repository.update_refs(&[deletion], true, None).await;
+            let result = repository
+                .update_refs(&Writer::new(Credential::for_node(), None), &[deletion], true, None)
+                .await;
             assert!(matches!(result, Err(Error::OutcomeUnknown(_))), "{result:?}");
             Ok(())
         });
@@ -165,7 +167,12 @@ fn failed_vote_keeps_no_value_beyond_a_purge_with_a_retention() {
             let retention = horizon.elapsed();
             let collection = run_command(simulation.get_machine(node), async move |cluster| {
                 let name = RepositoryName::parse_str(REPOSITORY).unwrap();
-                cluster.repositories.open_repository(&name, 0).await?.collect_garbage(Some(retention)).await
+                let repository = cluster.repositories.open_repository(&name, 0).await?;
+                repository
+                    .confirm_local_write(Credential::for_node())
+                    .await?
+                    .collect_garbage(Some(retention))
+                    .await
             });
             collection.await.unwrap();
         };
@@ -325,7 +332,10 @@ fn upgraded_node_erases_the_objects_that_it_copied_after_a_purge() {
             let setup = run_command(machine, async move |cluster| {
                 let (name, storage) = (RepositoryName::parse_str(&name).unwrap(), &cluster.context.storage);
                 let id = cluster.repositories.open_repository(&name, 0).await?.get_id().clone();
-                cluster.repositories.purge_repositories(&name, PurgeScope::All).await?;
+                cluster
+                    .repositories
+                    .purge_repositories(Credential::for_node(), &name, PurgeScope::All)
+                    .await?;
                 let (store, cache) = (storage.open_objects(&id), ObjectCache::new(1 << 20));
                 let reader = ObjectReader::new(&*store, &cache, CacheKey(0));
                 store.insert_pack(index_pack(PackData::Memory(pack), &reader, &Limits::default())?).unwrap();

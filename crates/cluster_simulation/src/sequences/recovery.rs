@@ -1,6 +1,7 @@
 //! Recoveries, and what must survive them.
 
 use super::*;
+use refquorum_cluster::Credential;
 
 impl Simulation {
     /// Restores `names` from their only images, and recovers their groups without the nodes that are cut off.
@@ -15,7 +16,7 @@ impl Simulation {
     async fn run_recovery(&self, coordinator: &str, lost_names: &'static [&str]) {
         let recovery = run_command(self.get_machine(coordinator), async |cluster| {
             let lost_names: Vec<_> = lost_names.iter().map(ToString::to_string).collect();
-            cluster.membership.recover_groups(&lost_names, true, None).await
+            cluster.membership.recover_groups(Credential::for_node(), &lost_names, true, None).await
         });
         assert!(recovery.await.unwrap().map_version.is_some());
     }

@@ -62,7 +62,9 @@ pub(crate) async fn describe_cluster(call: &Call<'_>) -> Result<Response> {
     (status = 200, description = "The seats move in the background", body = MapChange),
 ))]
 pub(crate) async fn drain_node(call: &Call<'_>, node: &str) -> Result<Response> {
-    Ok(build_change_response(call.server.cluster.membership.change_node(node, NodeCommand::Drain).await?))
+    Ok(build_change_response(
+        call.server.cluster.membership.change_node(call.credential, node, NodeCommand::Drain).await?,
+    ))
 }
 
 /// Mark a node dead, and refill its seats without it. Needs an admin token.
@@ -70,7 +72,9 @@ pub(crate) async fn drain_node(call: &Call<'_>, node: &str) -> Result<Response> 
     (status = 200, description = "The seats move in the background", body = MapChange),
 ))]
 pub(crate) async fn replace_node(call: &Call<'_>, node: &str) -> Result<Response> {
-    Ok(build_change_response(call.server.cluster.membership.change_node(node, NodeCommand::Replace).await?))
+    Ok(build_change_response(
+        call.server.cluster.membership.change_node(call.credential, node, NodeCommand::Replace).await?,
+    ))
 }
 
 /// Let rebooted nodes merge without an unreachable node, and mark it dead. No acknowledged update is lost if at most
@@ -82,7 +86,9 @@ pub(crate) async fn replace_node(call: &Call<'_>, node: &str) -> Result<Response
 pub(crate) async fn declare_node_lost(call: &Call<'_>, node: &str) -> Result<Response> {
     call.check_signature()?;
     let LossDeclaration { accept_data_loss } = call.parse_json().await?;
-    Ok(build_change_response(call.server.cluster.membership.declare_node_lost(node, accept_data_loss).await?))
+    Ok(build_change_response(
+        call.server.cluster.membership.declare_node_lost(call.credential, node, accept_data_loss).await?,
+    ))
 }
 
 /// Let a draining or dead node hold seats again. Needs an admin token.
@@ -90,7 +96,9 @@ pub(crate) async fn declare_node_lost(call: &Call<'_>, node: &str) -> Result<Res
     (status = 200, description = "The seats move in the background", body = MapChange),
 ))]
 pub(crate) async fn activate_node(call: &Call<'_>, node: &str) -> Result<Response> {
-    Ok(build_change_response(call.server.cluster.membership.change_node(node, NodeCommand::Activate).await?))
+    Ok(build_change_response(
+        call.server.cluster.membership.change_node(call.credential, node, NodeCommand::Activate).await?,
+    ))
 }
 
 /// Remove a node that holds no seat. Needs an admin token.
@@ -98,7 +106,9 @@ pub(crate) async fn activate_node(call: &Call<'_>, node: &str) -> Result<Respons
     (status = 200, description = "Removed", body = MapChange),
 ))]
 pub(crate) async fn remove_node(call: &Call<'_>, node: &str) -> Result<Response> {
-    Ok(build_change_response(call.server.cluster.membership.change_node(node, NodeCommand::Remove).await?))
+    Ok(build_change_response(
+        call.server.cluster.membership.change_node(call.credential, node, NodeCommand::Remove).await?,
+    ))
 }
 
 /// Restart the groups that have fewer than three intact replicas from the remaining data. Acknowledged updates
@@ -115,7 +125,7 @@ pub(crate) async fn recover_groups(call: &Call<'_>) -> Result<Response> {
         .server
         .cluster
         .membership
-        .recover_groups(&request.lost_nodes, request.accept_data_loss, request.related_refs)
+        .recover_groups(call.credential, &request.lost_nodes, request.accept_data_loss, request.related_refs)
         .await?;
     Ok(build_json_response(StatusCode::OK, &report))
 }
@@ -143,11 +153,11 @@ pub(crate) async fn delete_dedication(call: &Call<'_>, name: &str) -> Result<Res
 pub(crate) async fn delete_group_dedication(call: &Call<'_>, group: &str) -> Result<Response> {
     let group = group.parse().map_err(|_| Error::from_invalid("invalid group: expected a number"))?;
     let membership = &call.server.cluster.membership;
-    Ok(build_change_response(membership.dedicate_group(GroupId(group), None).await?))
+    Ok(build_change_response(membership.dedicate_group(call.credential, GroupId(group), None).await?))
 }
 
 async fn change_dedication(call: &Call<'_>, name: &str, nodes: Option<&[String]>) -> Result<Response> {
     let cluster = &call.server.cluster;
     let group = cluster.repositories.find_repository(&parse_repository_name(name)?).await?.group;
-    Ok(build_change_response(cluster.membership.dedicate_group(group, nodes).await?))
+    Ok(build_change_response(cluster.membership.dedicate_group(call.credential, group, nodes).await?))
 }

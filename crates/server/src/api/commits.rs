@@ -204,10 +204,10 @@ async fn apply_request(
         call.server.blocking_tasks.run_commit_task(repository.get_id(), build_pack).await?;
     let update = RefUpdate { name: name.clone(), old_oid, new_oid: Some(oid) };
     let Some(digest) = digest else {
-        apply_transaction(repository, &[update], Some(PackData::Memory(commit.pack))).await?;
+        apply_transaction(call, repository, &[update], Some(PackData::Memory(commit.pack))).await?;
         return Ok((StatusCode::CREATED, oid, tree));
     };
-    match repository.update_ref_once(&update, commit, digest).await? {
+    match repository.update_ref_once(&call.build_writer(), &update, commit, digest).await? {
         Ok(None) => Ok((StatusCode::CREATED, oid, tree)),
         Ok(Some(earlier_oid)) => call.check_token().map(|()| (StatusCode::OK, earlier_oid, tree)),
         Err(error) => Err(Error::from_ref_error(name, &error)),

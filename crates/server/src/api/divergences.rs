@@ -52,7 +52,7 @@ pub(crate) async fn resolve_divergence(call: &Call<'_>) -> Result<Response> {
         .server
         .cluster
         .divergences
-        .resolve_divergence(id.clone(), &keep, skip_unreachable, related_refs)
+        .resolve_divergence(call.credential, id.clone(), &keep, skip_unreachable, related_refs)
         .await?;
     let response = json!({
         "id": id, "reverted_refs": reverted_refs, "unreverted_refs": unreverted_refs,

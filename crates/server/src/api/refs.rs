@@ -161,7 +161,7 @@ pub(crate) async fn update_refs(call: &Call<'_>, repository: &Repository) -> Res
         return Err(Error::from_invalid("updates is empty"));
     }
     repository.check_current()?;
-    apply_transaction(repository, &updates, None).await?;
+    apply_transaction(call, repository, &updates, None).await?;
     Ok(build_transaction_response(updates.len()))
 }
 
@@ -170,11 +170,12 @@ pub(crate) fn build_transaction_response(updated_ref_count: usize) -> Response {
 }
 
 pub(super) async fn apply_transaction(
+    call: &Call<'_>,
     repository: &Repository,
     updates: &[RefUpdate],
     pack: Option<PackData>,
 ) -> Result<()> {
-    let results = repository.update_refs(updates, true, pack).await?;
+    let results = repository.update_refs(&call.build_writer(), updates, true, pack).await?;
     let failures =
         updates.iter().zip(&results).filter_map(|(update, result)| Some((update, result.as_ref().err()?)));
     match failures.min_by_key(|(_, error)| **error == RefError::AtomicFailure) {

@@ -96,7 +96,7 @@ pub(crate) async fn create_repository(call: &Call<'_>, name: &str) -> Result<Res
         object_format: request.object_format.unwrap_or_default(),
     };
     let summary = build_summary(&name, &settings.default_branch, settings.object_format);
-    call.server.cluster.repositories.create_repository(&name, settings).await?;
+    call.server.cluster.repositories.create_repository(call.credential, &name, settings).await?;
     Ok(build_json_response(StatusCode::CREATED, &summary))
 }
 
@@ -157,7 +157,8 @@ pub(crate) async fn update_repository(call: &Call<'_>, name: &str) -> Result<Res
     };
     let (repositories, old_version) =
         (&call.server.cluster.repositories, request.old_settings_version.as_deref());
-    let Some((fixed, mutable)) = repositories.update_settings(&name, old_version, edit_settings).await?
+    let Some((fixed, mutable)) =
+        repositories.update_settings(call.credential, &name, old_version, edit_settings).await?
     else {
         let message = format_args!("the settings_version of {name} differs from old_settings_version");
         return Err(Error::new(StatusCode::CONFLICT, "stale_settings", message));
@@ -176,10 +177,12 @@ pub(crate) async fn delete_repository(call: &Call<'_>, name: &str) -> Result<Res
     let (name, repositories) = (parse_repository_name(name)?, &call.server.cluster.repositories);
     let parse_flag = |name| call.parse_parameter(name).map(Option::unwrap_or_default);
     match (parse_flag("purge")?, parse_flag("deleted_only")?) {
-        (false, false) => repositories.delete_repository(&name).await?,
+        (false, false) => repositories.delete_repository(call.credential, &name).await?,
         (false, true) => return Err(Error::from_invalid("deleted_only=true needs purge=true")),
-        (true, false) => repositories.purge_repositories(&name, PurgeScope::All).await?,
-        (true, true) => repositories.purge_repositories(&name, PurgeScope::DeletedOnly).await?,
+        (true, false) => repositories.purge_repositories(call.credential, &name, PurgeScope::All).await?,
+        (true, true) => {
+            repositories.purge_repositories(call.credential, &name, PurgeScope::DeletedOnly).await?
+        }
     }
     Ok(build_empty_response())
 }
@@ -190,7 +193,7 @@ pub(crate) async fn delete_repository(call: &Call<'_>, name: &str) -> Result<Res
 ))]
 pub(crate) async fn undelete_repository(call: &Call<'_>, name: &str) -> Result<Response> {
     let name = parse_repository_name(name)?;
-    let settings = call.server.cluster.repositories.undelete_repository(&name).await?;
+    let settings = call.server.cluster.repositories.undelete_repository(call.credential, &name).await?;
     let summary = build_summary(&name, &settings.default_branch, settings.object_format);
     Ok(build_json_response(StatusCode::OK, &summary))
 }
@@ -209,7 +212,11 @@ struct NewRepositoryName {
 pub(crate) async fn rename_repository(call: &Call<'_>, name: &str) -> Result<Response> {
     let request: NewRepositoryName = call.parse_json().await?;
     let new_name = RepositoryName::parse_str(&request.name).map_err(Error::from_invalid)?;
-    call.server.cluster.repositories.rename_repository(&parse_repository_name(name)?, &new_name).await?;
+    call.server
+        .cluster
+        .repositories
+        .rename_repository(call.credential, &parse_repository_name(name)?, &new_name)
+        .await?;
     Ok(build_json_response(StatusCode::OK, &request))
 }
 
@@ -373,6 +380,7 @@ pub(crate) async fn collect_garbage(call: &Call<'_>, name: &str) -> Result<Respo
         true => call.open_repository(&name).await?,
         false => call.open_called_replica(&name).await?,
     };
+    let repository = repository.confirm_write(call.credential).await?;
     let retention = request.retention_seconds.map(Duration::from_secs);
     let result = if request.erase {
         let erasures = repository.erase_garbage(retention).await?;

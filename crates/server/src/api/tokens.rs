@@ -123,7 +123,11 @@ struct RevocationRequest {
 pub(crate) async fn revoke_token(call: &Call<'_>) -> Result<Response> {
     let request: RevocationRequest = call.parse_json().await?;
     let is_restore = request.revocations.is_some();
-    call.server.cluster.membership.revoke_tokens(&parse_revocation(call, request)?, is_restore).await?;
+    call.server
+        .cluster
+        .membership
+        .revoke_tokens(call.credential, &parse_revocation(call, request)?, is_restore)
+        .await?;
     Ok(build_empty_response())
 }
 

@@ -115,6 +115,7 @@ pub(crate) async fn serve_push(
     let sends_keepalives = section.request.capabilities.side_band;
     let (server, head, claims) = (call.server.clone(), call.head.clone(), call.claims.clone());
     let (name, request_id, received_at) = (name.clone(), call.request_id, call.received_at);
+    let credential = call.credential.skip_expiry_checks();
     let report = async move {
         let call = Call {
             server: &server,
@@ -122,7 +123,7 @@ pub(crate) async fn serve_push(
             claims: &claims,
             request_id,
             hop_count: 0,
-            checks_expiry: false,
+            credential,
             received_at,
             body: Bytes::new(),
         };
@@ -217,9 +218,6 @@ async fn open_current_repository(
 ) -> Result<Repository> {
     let mut repository = call.open_cached_repository(name).await?;
     repository.check_current()?;
-    repository.allows_unordered_trees =
-        section.request.push_options.iter().any(|option| option[..] == *b"import")
-            && call.claims.check_admin().is_ok();
     let format = repository.get_object_format();
     // Neither a rejection nor a pack that can be used only once may go to an earlier owner of the name.
     if is_spooled || format != section.format {
@@ -259,7 +257,10 @@ async fn apply_commands(
         vec![Err(RefError::AtomicFailure); updates.len()]
     } else {
         let pack = updates.iter().any(|update| update.new_oid.is_some()).then(|| upload.take_pack());
-        repository.update_refs(&updates, is_atomic, pack).await?
+        let mut writer = call.build_writer();
+        writer.is_import =
+            call.claims.is_admin() && request.push_options.iter().any(|option| option[..] == *b"import");
+        repository.update_refs(&writer, &updates, is_atomic, pack).await?
     };
     for (result, update_result) in results.iter_mut().filter(|result| result.is_ok()).zip(update_results) {
         *result = update_result.map_err(|error| error.to_string());

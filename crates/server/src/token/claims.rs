@@ -3,11 +3,12 @@
 use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
-use refquorum_config::TokenKey;
+use refquorum_cluster::Credential;
+use refquorum_config::KeyFingerprint;
 use refquorum_types::{ObjectId, RefName, RepositoryKey, RepositoryName};
 use serde::{Deserialize, Serialize};
 
-use super::{RefPattern, WriteScope, build_unauthorized_error};
+use super::{RefPattern, WriteScope};
 use crate::error::{Error, Result};
 
 static FULL_SCOPE: LazyLock<WriteScope> =
@@ -26,7 +27,7 @@ pub(crate) struct Claims {
     pub base_oid: Option<ObjectId>,
     /// The key that has verified the token.
     #[serde(skip)]
-    pub(super) verifying_key: Option<TokenKey>,
+    pub(super) verifying_key: KeyFingerprint,
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,7 +63,7 @@ impl Claims {
         let ttl_milliseconds = u64::try_from(ttl.as_millis()).unwrap_or(u64::MAX);
         let expiry_unix_milliseconds = get_unix_milliseconds(now).saturating_add(ttl_milliseconds);
         let id = generate_id(expiry_unix_milliseconds.div_ceil(1000)).to_be_bytes();
-        Self { id, expiry_unix_milliseconds, grant, base_oid: None, verifying_key: None }
+        Self { id, expiry_unix_milliseconds, grant, base_oid: None, verifying_key: KeyFingerprint::default() }
     }
 
     pub fn get_id(&self) -> u128 {
@@ -74,15 +75,8 @@ impl Claims {
         self.expiry_unix_milliseconds.div_ceil(1000)
     }
 
-    pub fn get_exact_expiry_time(&self) -> SystemTime {
-        SystemTime::UNIX_EPOCH + Duration::from_millis(self.expiry_unix_milliseconds)
-    }
-
-    pub fn check_expiry(&self, now: SystemTime) -> Result<()> {
-        match get_unix_milliseconds(now) < self.expiry_unix_milliseconds {
-            true => Ok(()),
-            false => Err(build_unauthorized_error("the token has expired")),
-        }
+    pub fn build_credential(&self) -> Credential {
+        Credential::from_token(self.get_id(), self.expiry_unix_milliseconds, self.verifying_key)
     }
 
     pub fn is_admin(&self) -> bool {

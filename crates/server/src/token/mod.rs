@@ -14,7 +14,7 @@ use http::{HeaderValue, StatusCode};
 use parking_lot::RwLock;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use refquorum_config::{TokenKey, TokenKeys};
+use refquorum_config::TokenKeys;
 pub(crate) use scope::{RefPattern, WriteScope};
 
 use crate::error::{Error, Result};
@@ -52,7 +52,7 @@ fn verify_token(keys: &TokenKeys, token: &str) -> Option<Claims> {
         claims.base_oid = Some(base_oid);
         Some(claims)
     })?;
-    claims.verifying_key = Some(key.clone());
+    claims.verifying_key = key.compute_fingerprint();
     Some(claims)
 }
 
@@ -74,12 +74,8 @@ fn extract_token(header: &HeaderValue) -> Option<String> {
     Some(String::from_utf8_lossy(&pair).split_once(':')?.1.trim().into())
 }
 
-pub(crate) fn build_unauthorized_error(message: &str) -> Error {
+fn build_unauthorized_error(message: &str) -> Error {
     Error::new(StatusCode::UNAUTHORIZED, "unauthorized", message)
-}
-
-fn build_invalid_token_error() -> Error {
-    build_unauthorized_error("the token is invalid")
 }
 
 /// SHA-256 of an `Authorization` header. The time of a comparison of digests reveals nothing about a token.
@@ -140,18 +136,7 @@ impl TokenAuthority {
             state.verified_headers.insert(digest, claims.clone());
             Some(claims)
         });
-        claims.ok_or_else(build_invalid_token_error)
-    }
-
-    /// Fails if the key that has verified `claims` has since been removed.
-    pub fn check_verifying_key(&self, claims: &Claims) -> Result<()> {
-        let is_current = |key: &TokenKey| self.0.read().keys.get_keys().contains(key);
-        claims
-            .verifying_key
-            .as_ref()
-            .is_some_and(is_current)
-            .then_some(())
-            .ok_or_else(build_invalid_token_error)
+        claims.ok_or_else(|| build_unauthorized_error("the token is invalid"))
     }
 
     /// See [`TokenKeys::verify_request`].
@@ -171,9 +156,7 @@ mod tests {
 
     fn verify_text(authority: &TokenAuthority, header: &str) -> Result<(), String> {
         let claims = authority.verify_header(Some(&header.parse().unwrap()));
-        claims
-            .and_then(|claims| claims.check_expiry(SystemTime::now()).and(claims.check_admin()))
-            .map_err(|error| error.to_string())
+        claims.and_then(|claims| claims.check_admin()).map_err(|error| error.to_string())
     }
 
     #[test]
@@ -195,12 +178,15 @@ mod tests {
     }
 
     #[test]
-    fn rejects_expired_tokens_and_removed_keys_even_when_cached() {
+    fn keeps_the_expiry_and_rejects_removed_keys_when_cached() {
         let mut keys = TokenKeys::generate_new();
         let authority = TokenAuthority::new(keys.clone());
-        let expired_header = format!("Bearer {}", sign_admin_token(&keys, Duration::ZERO));
+        let claims = Claims::new(Grant::Admin, TTL, SystemTime::UNIX_EPOCH);
+        let expired_header = format!("Bearer {}", authority.sign_claims(&claims)).parse().unwrap();
+        let key = keys.get_signing_key().compute_fingerprint();
         for _ in 0..2 {
-            assert_eq!(verify_text(&authority, &expired_header).unwrap_err(), "the token has expired");
+            let actual = authority.verify_header(Some(&expired_header)).unwrap().build_credential();
+            assert_eq!(actual, refquorum_cluster::Credential::from_token(claims.get_id(), 60_000, key));
         }
         let header = format!("Bearer {}", sign_admin_token(&keys, Duration::MAX));
         let (old_id, new_id) = (keys.get_signing_key().id.clone(), keys.add_key().id.clone());

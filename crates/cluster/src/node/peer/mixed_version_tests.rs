@@ -12,7 +12,6 @@ use refquorum_transport::body::create_full_body;
 use refquorum_transport::*;
 use refquorum_types::{Epoch, NodeId, ObjectFormat, RefName, RepositoryId, RepositoryName};
 
-use crate::RepositorySettings;
 use crate::encoding::{decode_prefix, encode_value};
 use crate::environment::{PeerNetwork, SystemEnvironment};
 use crate::node::{Cluster, read_credentials};
@@ -20,6 +19,7 @@ use crate::replica_host::register::{CoordinatedRead, ReadRegister, SwapRegister}
 use crate::rpc::Rpc;
 use crate::test_network::forward_methods;
 use crate::test_node::{TestNode, wait_until};
+use crate::{Credential, RepositorySettings};
 
 /// Adds an unknown field to each of the first containers of an encoded value.
 fn add_fields(value: &[u8]) -> Bytes {
@@ -110,7 +110,7 @@ async fn create_repository(node: &TestNode, name: &str) -> RepositoryName {
     let name = RepositoryName::parse_str(name).unwrap();
     let default_branch = RefName::from_trusted("refs/heads/main");
     let settings = RepositorySettings { default_branch, object_format: ObjectFormat::Sha1 };
-    node.cluster.repositories.create_repository(&name, settings).await.unwrap();
+    node.cluster.repositories.create_repository(Credential::for_node(), &name, settings).await.unwrap();
     name
 }
 
@@ -123,7 +123,12 @@ async fn commits_with_a_majority_of_two_releases() {
     for (creator, renamer) in [(0, 2), (2, 0)] {
         let name = create_repository(&nodes[creator], "owner/name").await;
         let new_name = RepositoryName::parse_str(&format!("owner/{creator}")).unwrap();
-        nodes[renamer].cluster.repositories.rename_repository(&name, &new_name).await.unwrap();
+        nodes[renamer]
+            .cluster
+            .repositories
+            .rename_repository(Credential::for_node(), &name, &new_name)
+            .await
+            .unwrap();
     }
 }
 
@@ -155,7 +160,7 @@ async fn adopts_a_newer_map_whole_and_does_not_replace_it() {
         new: Some(bytes.clone()),
         removes_descendants: false,
     };
-    assert!(replicas.swap_register(swap_request).await.unwrap());
+    assert!(replicas.swap_register(Credential::for_node(), swap_request).await.unwrap());
     wait_until("every node has the map", || nodes.iter().all(|node| encode_value(&get_map(node)) == bytes))
         .await;
 
@@ -163,7 +168,7 @@ async fn adopts_a_newer_map_whole_and_does_not_replace_it() {
     let error = nodes[2]
         .cluster
         .membership
-        .dedicate_group(RepositoryId::SYSTEM.group, Some(&node_names))
+        .dedicate_group(Credential::for_node(), RepositoryId::SYSTEM.group, Some(&node_names))
         .await
         .unwrap_err();
     assert!(error.to_string().contains("only an upgraded node can change it"), "{error}");

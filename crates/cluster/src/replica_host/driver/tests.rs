@@ -87,7 +87,10 @@ impl TestRepository {
                 let update = RefUpdate { name: branch.name.clone(), old_oid: branch.tip, new_oid: Some(oid) };
                 let [writer, reader] =
                     [0, 2].map(|step| &self.replicas[(node_index + step) % self.replicas.len()]);
-                assert_eq!(writer.update_refs(&[update], true, Some(pack)).await.unwrap(), [Ok(())]);
+                assert_eq!(
+                    writer.update_refs(&TestNode::build_writer(), &[update], true, Some(pack)).await.unwrap(),
+                    [Ok(())]
+                );
                 let target = reader.read_all_refs().await.unwrap().get_ref(branch.name.as_str());
                 assert_eq!(target.map(|target| target.oid), Some(oid), "{}", branch.name);
                 branch.tip = Some(oid);
@@ -98,7 +101,7 @@ impl TestRepository {
 
     async fn collect_garbage(&self) {
         for replica in &self.replicas {
-            replica.collect_garbage(Some(Duration::ZERO)).await.unwrap();
+            TestNode::collect_garbage(replica, Some(Duration::ZERO)).await.unwrap();
         }
     }
 }

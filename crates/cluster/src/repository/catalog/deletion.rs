@@ -12,7 +12,7 @@ use refquorum_types::{RepositoryId, RepositoryName};
 use super::records::{RepositoryState, Root, RootRecord};
 use super::resolution::ObservedRoot;
 use super::{MAX_ATTEMPT_COUNT, RepositorySettings, build_contention_error};
-use crate::{Error, Repositories, Result};
+use crate::{Credential, Error, Repositories, Result};
 
 /// The repositories of a name that a purge removes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,11 +24,15 @@ pub enum PurgeScope {
 
 impl Repositories {
     /// Frees the name at once. The repository keeps its refs, history and objects until it expires or is purged.
-    pub async fn delete_repository(self: &Arc<Self>, name: &RepositoryName) -> Result<()> {
+    pub async fn delete_repository(
+        self: &Arc<Self>,
+        credential: Credential,
+        name: &RepositoryName,
+    ) -> Result<()> {
         for _ in 0..MAX_ATTEMPT_COUNT {
             let resolution = self.resolve_valid_name(name).await?;
             let record = RootRecord { state: RepositoryState::Retained, ..resolution.build_record() };
-            if self.swap_record(&resolution.root, record).await? {
+            if self.swap_record(credential, &resolution.root, record).await? {
                 self.names.0.remove(name);
                 return Ok(());
             }
@@ -37,7 +41,11 @@ impl Repositories {
     }
 
     /// Restores the retained repository that was last deleted under `name`.
-    pub async fn undelete_repository(self: &Arc<Self>, name: &RepositoryName) -> Result<RepositorySettings> {
+    pub async fn undelete_repository(
+        self: &Arc<Self>,
+        credential: Credential,
+        name: &RepositoryName,
+    ) -> Result<RepositorySettings> {
         let build_absence_error = || Error::DeletedRepositoryNotFound(name.clone());
         for _ in 0..MAX_ATTEMPT_COUNT {
             let resolution = self.read_checked_names(self.resolve_name(name)).await?;
@@ -55,8 +63,9 @@ impl Repositories {
                 continue;
             };
             // An undeletion of the same repository needs no fence, because its entry is equivalent.
-            if self.expire_if_due(&root).await.map_err(super::refuse_if_unknown)?
-                || (root.repository != resolution.entry.repository && !self.fence_entry(&resolution).await?)
+            if self.expire_if_due(credential, &root).await.map_err(super::refuse_if_unknown)?
+                || (root.repository != resolution.entry.repository
+                    && !self.fence_entry(credential, &resolution).await?)
             {
                 continue;
             }
@@ -64,7 +73,7 @@ impl Repositories {
             record.entry.undelete_count += 1;
             record.entry.undelete_nonce = self.context.environment.generate_random();
             let settings = RepositorySettings::from_record(&record);
-            if self.assign_name(Some(resolution.entry_bytes), &root, record).await? {
+            if self.assign_name(credential, Some(resolution.entry_bytes), &root, record).await? {
                 return Ok(settings);
             }
         }
@@ -78,6 +87,7 @@ impl Repositories {
     /// All below it were purged earlier, so the purge appears atomic, even if it stops halfway.
     pub async fn purge_repositories(
         self: &Arc<Self>,
+        credential: Credential,
         name: &RepositoryName,
         scope: PurgeScope,
     ) -> Result<()> {
@@ -88,7 +98,7 @@ impl Repositories {
             }
             let mut purged = Vec::new();
             for (root, record) in stack.into_iter().rev() {
-                match self.purge_repository(root, &record, scope).await {
+                match self.purge_repository(credential, root, &record, scope).await {
                     Ok(is_purged) => purged.extend(is_purged.then_some(record.entry.repository)),
                     Err(error) if purged.is_empty() => return Err(error),
                     Err(error) => {
@@ -99,7 +109,7 @@ impl Repositories {
             }
             if !purged.is_empty() {
                 self.names.0.remove(name);
-                return self.erase_purged(name, purged).await;
+                return self.erase_purged(credential, name, purged).await;
             }
         }
         Err(build_contention_error(name))
@@ -143,6 +153,7 @@ impl Repositories {
     /// Returns false if the repository has left `scope` or was renamed since `root` and `record` were read.
     async fn purge_repository(
         &self,
+        credential: Credential,
         mut root: ObservedRoot,
         record: &RootRecord,
         scope: PurgeScope,
@@ -156,7 +167,9 @@ impl Repositories {
                 return Ok(false);
             }
             let purged_record = RootRecord { state: RepositoryState::Purged, ..record.clone() };
-            if root.value.is_permanently_deleted() || self.swap_record(&root, purged_record).await? {
+            if root.value.is_permanently_deleted()
+                || self.swap_record(credential, &root, purged_record).await?
+            {
                 return Ok(true);
             }
             root = self.read_root(&root.repository).await?;
@@ -164,9 +177,14 @@ impl Repositories {
         Err(build_contention_error(&record.entry.name))
     }
 
-    async fn erase_purged(self: &Arc<Self>, name: &RepositoryName, purged: Vec<RepositoryId>) -> Result<()> {
+    async fn erase_purged(
+        self: &Arc<Self>,
+        credential: Credential,
+        name: &RepositoryName,
+        purged: Vec<RepositoryId>,
+    ) -> Result<()> {
         for repository in &purged {
-            self.count_erasure(repository).await.map_err(|error| {
+            self.count_erasure(credential, repository).await.map_err(|error| {
                 Error::OutcomeUnknown(format!("{name} is purged, but not erased: {error}; repeat the purge"))
             })?;
         }
@@ -177,9 +195,9 @@ impl Repositories {
         })?;
         let remove_records = async {
             for repository in &purged {
-                self.swap_root(&self.read_root(repository).await?, Root::Deleted).await?;
+                self.swap_root(credential, &self.read_root(repository).await?, Root::Deleted).await?;
             }
-            self.remove_unused_entry(name).await
+            self.remove_unused_entry(credential, name).await
         };
         // After a failure, the next purge of the name only erases more than it has to.
         if let Err(error) = remove_records.await {

@@ -18,7 +18,7 @@ use super::records::{RepositoryState, Root, RootRecord};
 use super::resolution::ObservedRoot;
 use crate::encoding::{decode_value, encode_value};
 use crate::rpc::{Rpc, RpcResult, Service};
-use crate::{NodeContext, Repositories, Result};
+use crate::{Credential, NodeContext, Repositories, Result};
 
 /// The state key of a [`LocalDeletion`]. It exists while the local root is that of a retained repository.
 const DELETION_KEY: &[u8] = b"deletion";
@@ -89,11 +89,15 @@ impl Rpc for CheckExpiry {
 impl Repositories {
     /// Permanently deletes `repository` if its retention has ended.
     pub(crate) async fn expire_repository(self: &Arc<Self>, repository: &RepositoryId) -> Result<()> {
-        self.expire_if_due(&self.read_root(repository).await?).await.map(drop)
+        self.expire_if_due(Credential::for_node(), &self.read_root(repository).await?).await.map(drop)
     }
 
     /// Returns whether the retention has ended, in which case `root` is outdated afterwards.
-    pub(super) async fn expire_if_due(self: &Arc<Self>, root: &ObservedRoot) -> Result<bool> {
+    pub(super) async fn expire_if_due(
+        self: &Arc<Self>,
+        credential: Credential,
+        root: &ObservedRoot,
+    ) -> Result<bool> {
         let Some(record @ RootRecord { entry, .. }) = root.value.get_retained_record() else {
             return Ok(false);
         };
@@ -110,7 +114,10 @@ impl Repositories {
             return Ok(false);
         }
         // The record stays until a purge has erased the bytes of this repository and of its predecessors.
-        if self.swap_record(root, RootRecord { state: RepositoryState::Purged, ..record.clone() }).await? {
+        if self
+            .swap_record(credential, root, RootRecord { state: RepositoryState::Purged, ..record.clone() })
+            .await?
+        {
             tracing::info!(name = %entry.name, "the retention of a deleted repository has ended");
         }
         Ok(true)

@@ -31,7 +31,7 @@ pub(super) use self::resolution::NameObservation;
 use super::Repositories;
 use crate::encoding::decode_value;
 use crate::replica_host::read_stored_value;
-use crate::{Error, RefSnapshot, Repository, Result};
+use crate::{Credential, Error, RefSnapshot, Repository, Result};
 
 const CACHED_NAME_COUNT: usize = 32_768;
 /// Bounds the retries of an operation that races with others on the same name.
@@ -190,13 +190,8 @@ impl Repositories {
             handle,
             entry,
             hop_count,
-            proxied_write: None,
-            limited_prefixes: Default::default(),
-            namespace_prefixes: Default::default(),
-            token_check: None,
             root_check: Arc::default(),
             has_full_barrier: false,
-            allows_unordered_trees: false,
         })
     }
 
@@ -206,6 +201,7 @@ impl Repositories {
 
     pub async fn create_repository(
         self: &Arc<Self>,
+        credential: Credential,
         name: &RepositoryName,
         settings: RepositorySettings,
     ) -> Result<()> {
@@ -227,11 +223,11 @@ impl Repositories {
         };
         let (recovery_epoch, mut expected) = (self.context.membership.get_recovery_epoch(), None);
         for _ in 0..MAX_ATTEMPT_COUNT {
-            if self.swap_entry(name, expected, Some(&entry)).await? {
+            if self.swap_entry(credential, name, expected, Some(&entry)).await? {
                 self.names.0.insert(name.clone(), (recovery_epoch, Arc::new(entry)));
                 return Ok(());
             }
-            let free_name = self.prepare_entry_replacement(name).await?;
+            let free_name = self.prepare_entry_replacement(credential, name).await?;
             (expected, entry.predecessor) = (free_name.entry_bytes, free_name.last_deleted);
         }
         Err(build_contention_error(name))
@@ -240,12 +236,13 @@ impl Repositories {
     /// Renames atomically: the write of the root invalidates the old entry and validates the new one.
     pub async fn rename_repository(
         self: &Arc<Self>,
+        credential: Credential,
         name: &RepositoryName,
         new_name: &RepositoryName,
     ) -> Result<()> {
         for _ in 0..MAX_ATTEMPT_COUNT {
             let source = self.resolve_valid_name(name).await?.entry;
-            let free_name = self.prepare_entry_replacement(new_name).await;
+            let free_name = self.prepare_entry_replacement(credential, new_name).await;
             // Both names have existed together only if the source has kept `name` throughout.
             if matches!(free_name, Err(Error::RepositoryExists(_))) {
                 let current = self.resolve_valid_name(name).await?.entry;
@@ -258,7 +255,8 @@ impl Repositories {
             let resolution = self.resolve_valid_name(name).await?;
             // After the rename, only the old entry has the predecessor.
             if resolution.has_outdated_predecessor {
-                let swap = self.swap_entry(name, Some(resolution.entry_bytes), Some(&resolution.entry));
+                let swap =
+                    self.swap_entry(credential, name, Some(resolution.entry_bytes), Some(&resolution.entry));
                 swap.await.map_err(refuse_if_unknown)?;
                 continue;
             }
@@ -270,12 +268,12 @@ impl Repositories {
                 ..resolution.entry.clone()
             };
             let record = RootRecord { entry, ..resolution.build_record() };
-            if self.assign_name(free_name.entry_bytes, &resolution.root, record).await? {
+            if self.assign_name(credential, free_name.entry_bytes, &resolution.root, record).await? {
                 self.names.0.remove(name);
                 // Otherwise only the old entry leads to the repositories that were deleted under `name`, or
                 // leads a listing to a repository that keeps being renamed.
                 if resolution.entry.predecessor.is_none() && resolution.entry.rename_nonce.is_none() {
-                    self.remove_entry(resolution).await;
+                    self.remove_entry(credential, resolution).await;
                 }
                 return Ok(());
             }
@@ -287,6 +285,7 @@ impl Repositories {
     /// if the repository has another version than `expected_version`.
     pub async fn update_settings(
         self: &Arc<Self>,
+        credential: Credential,
         name: &RepositoryName,
         expected_version: Option<&str>,
         edit_settings: impl Fn(&mut MutableSettings),
@@ -301,7 +300,7 @@ impl Repositories {
             edit_settings(&mut record.settings);
             let settings = (RepositorySettings::from_record(&record), record.settings.clone());
             if record.settings == resolution.root.value.get_settings()
-                || self.swap_record(&resolution.root, record).await?
+                || self.swap_record(credential, &resolution.root, record).await?
             {
                 return Ok(Some(settings));
             }

@@ -21,7 +21,7 @@ use super::records::{CatalogEntry, MutableSettings, ROOT_NAME, RepositoryState, 
 use super::resolution::{FreeName, ObservedRoot};
 use crate::encoding::{decode_value, encode_value};
 use crate::replica_host::read_stored_seat_copy;
-use crate::{Error, Repositories, Result};
+use crate::{Credential, Error, Repositories, Result};
 
 /// The node's metadata has such a key for each group, with the recovery epoch under which it was last checked.
 const CHECK_KEY_PREFIX: &[u8] = b"checked_repositories/";
@@ -199,7 +199,15 @@ impl Repositories {
             name: name.clone(),
             ..current.entry.clone()
         };
-        if !self.assign_name(free_name.entry_bytes, &root, RootRecord { entry, ..current }).await? {
+        if !self
+            .assign_name(
+                Credential::for_node(),
+                free_name.entry_bytes,
+                &root,
+                RootRecord { entry, ..current },
+            )
+            .await?
+        {
             return Err(build_contention_error(&record.entry.name));
         }
         let lost_name = &record.entry.name;
@@ -232,7 +240,7 @@ impl Repositories {
     /// a rename.
     async fn select_name(&self, record: &RootRecord) -> Result<Option<(RepositoryName, FreeName)>> {
         let CatalogEntry { name, predecessor, .. } = &record.entry;
-        match self.prepare_entry_replacement(name).await {
+        match self.prepare_entry_replacement(Credential::for_node(), name).await {
             Ok(mut free_name) => {
                 let top = self.read_deleted(name, free_name.last_deleted.as_ref()).await?;
                 let own_chain = self.read_deleted_chain(name, predecessor.clone()).await?;
@@ -256,7 +264,7 @@ impl Repositories {
             return Ok(None);
         }
         let name = build_substitute_name(&record.entry);
-        Ok(Some((name.clone(), self.prepare_entry_replacement(&name).await?)))
+        Ok(Some((name.clone(), self.prepare_entry_replacement(Credential::for_node(), &name).await?)))
     }
 
     /// Inserts the deleted repository of `entry` and its predecessors into the stack of its name. Each call swaps one
@@ -283,14 +291,17 @@ impl Repositories {
         if let Some((older_root, _)) = stack.get(index) {
             let (root, mut record) = own_chain.pop().expect("the chain has the repository of the entry");
             record.entry.predecessor = Some(older_root.repository.clone());
-            self.swap_record(&root, record).await?;
+            self.swap_record(Credential::for_node(), &root, record).await?;
             return Err(build_contention_error(name));
         }
         let owner_record = resolution.is_valid().then(|| resolution.build_record());
         let successor = stack.pop().or(owner_record.map(|record| (resolution.root, record)));
         let (root, mut record) = successor.ok_or_else(|| build_contention_error(name))?;
         record.entry.predecessor = Some(repository.clone());
-        self.swap_record(&root, record).await?.then_some(()).ok_or_else(|| build_contention_error(name))
+        self.swap_record(Credential::for_node(), &root, record)
+            .await?
+            .then_some(())
+            .ok_or_else(|| build_contention_error(name))
     }
 }
 

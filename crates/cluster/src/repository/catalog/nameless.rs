@@ -22,7 +22,7 @@ use crate::replica_host::read_stored_seat_copy;
 use crate::repository::group_query::GroupResponse;
 use crate::repository::history::has_history;
 use crate::rpc::{Rpc, RpcResult};
-use crate::{Repositories, Result};
+use crate::{Credential, Repositories, Result};
 
 const SUBSTITUTE_OWNER: &str = "refquorum-recovered";
 
@@ -127,7 +127,7 @@ impl Repositories {
         let serial: String = serial.iter().map(|byte| format!("{byte:02x}")).collect();
         let name =
             RepositoryName::parse_str(&format!("{SUBSTITUTE_OWNER}/{serial}")).expect("the name is valid");
-        let free_name = self.prepare_entry_replacement(&name).await;
+        let free_name = self.prepare_entry_replacement(Credential::for_node(), &name).await;
         let root = self.read_root(repository).await?;
         if !matches!(root.value, Root::Unchanged { .. }) {
             return Ok(());
@@ -135,7 +135,7 @@ impl Repositories {
         let (free_name, mut record) = (free_name?, build_substitute_record(repository, name.clone()));
         record.entry.rename_nonce = Some(self.context.environment.generate_random());
         record.entry.predecessor = free_name.last_deleted;
-        if !self.assign_name(free_name.entry_bytes, &root, record).await? {
+        if !self.assign_name(Credential::for_node(), free_name.entry_bytes, &root, record).await? {
             return Err(build_contention_error(&name));
         }
         tracing::warn!(%name, "named a repository whose creation a recovery has lost");

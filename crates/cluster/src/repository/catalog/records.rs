@@ -174,12 +174,12 @@ pub(crate) fn find_stored_name(
 }
 
 impl CatalogEntry {
-    /// Returns whether the entry of an opened repository has the name and the default branch that `root` gives it.
-    pub fn is_valid(&self, root: Option<&Bytes>) -> bool {
-        Root::decode_bytes(root).is_ok_and(|root| {
-            let default_branch = root.get_record().and_then(|record| record.settings.default_branch.as_ref());
-            root.validates_entry(self) && default_branch.is_none_or(|name| *name == self.default_branch)
-        })
+    /// Returns the settings in `root`, if that validates the entry.
+    pub fn find_settings(&self, root: Option<&Bytes>) -> Option<MutableSettings> {
+        match Root::decode_bytes(root).ok().filter(|root| root.validates_entry(self))? {
+            Root::Recorded { record, .. } => Some(record.settings),
+            _ => Some(MutableSettings::default()),
+        }
     }
 
     /// Returns whether no rename lies between two entries of one repository.

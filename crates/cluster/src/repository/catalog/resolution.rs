@@ -7,7 +7,7 @@ use refquorum_types::{RepositoryId, RepositoryKey, RepositoryName};
 use super::records::{CatalogEntry, ENTRY_NAME, ROOT_NAME, RepositoryState, Root, RootRecord};
 use super::{MAX_ATTEMPT_COUNT, build_contention_error, refuse_if_unknown};
 use crate::replica_host::register::{ReadRegister, SwapRegister};
-use crate::{Error, Repositories, Result};
+use crate::{Credential, Error, Repositories, Result};
 
 /// The result of a read of a root.
 pub(super) struct ObservedRoot {
@@ -142,6 +142,7 @@ impl Repositories {
 
     pub(super) async fn swap_entry(
         &self,
+        credential: Credential,
         name: &RepositoryName,
         expected: Option<Bytes>,
         new: Option<&CatalogEntry>,
@@ -153,10 +154,15 @@ impl Repositories {
             new: new.map(|entry| encode_value(entry).into()),
             removes_descendants: false,
         };
-        self.replicas.swap_register(request).await
+        self.replicas.swap_register(credential, request).await
     }
 
-    pub(super) async fn swap_root(&self, old: &ObservedRoot, new: Root) -> Result<bool> {
+    pub(super) async fn swap_root(
+        &self,
+        credential: Credential,
+        old: &ObservedRoot,
+        new: Root,
+    ) -> Result<bool> {
         let request = SwapRegister {
             repository: old.repository.clone(),
             name: ROOT_NAME.clone(),
@@ -164,11 +170,17 @@ impl Repositories {
             removes_descendants: new.is_permanently_deleted(),
             new: Some(encode_value(&new).into()),
         };
-        self.replicas.swap_register(request).await
+        self.replicas.swap_register(credential, request).await
     }
 
-    pub(super) async fn swap_record(&self, old: &ObservedRoot, record: RootRecord) -> Result<bool> {
+    pub(super) async fn swap_record(
+        &self,
+        credential: Credential,
+        old: &ObservedRoot,
+        record: RootRecord,
+    ) -> Result<bool> {
         self.swap_root(
+            credential,
             old,
             Root::Recorded { record: Box::new(record), nonce: self.context.environment.generate_random() },
         )
@@ -178,18 +190,22 @@ impl Repositories {
     /// Writes the entry of `record`, and then the root that validates it.
     pub(super) async fn assign_name(
         &self,
+        credential: Credential,
         old_entry_bytes: Option<Bytes>,
         old_root: &ObservedRoot,
         record: RootRecord,
     ) -> Result<bool> {
         let entry = &record.entry;
-        Ok(self.swap_entry(&entry.name, old_entry_bytes, Some(entry)).await.map_err(refuse_if_unknown)?
-            && self.swap_record(old_root, record).await?)
+        Ok(self
+            .swap_entry(credential, &entry.name, old_entry_bytes, Some(entry))
+            .await
+            .map_err(refuse_if_unknown)?
+            && self.swap_record(credential, old_root, record).await?)
     }
 
     /// Ensures that an invalid entry stays invalid, or returns false if its root has changed. The entry may belong
     /// to a rename or an undeletion in progress, which a rewrite of the root makes fail.
-    pub(super) async fn fence_entry(&self, resolution: &Resolution) -> Result<bool> {
+    pub(super) async fn fence_entry(&self, credential: Credential, resolution: &Resolution) -> Result<bool> {
         let mut root = resolution.root.value.clone();
         match &mut root {
             Root::Deleted => return Ok(true),
@@ -200,16 +216,20 @@ impl Repositories {
                 *nonce = self.context.environment.generate_random();
             }
         }
-        self.swap_root(&resolution.root, root).await.map_err(refuse_if_unknown)
+        self.swap_root(credential, &resolution.root, root).await.map_err(refuse_if_unknown)
     }
 
-    pub(super) async fn prepare_entry_replacement(&self, name: &RepositoryName) -> Result<FreeName> {
+    pub(super) async fn prepare_entry_replacement(
+        &self,
+        credential: Credential,
+        name: &RepositoryName,
+    ) -> Result<FreeName> {
         for _ in 0..MAX_ATTEMPT_COUNT {
             let Some(resolution) = self.resolve_name(name).await? else { return Ok(FreeName::default()) };
             if resolution.is_valid() {
                 return Err(Error::RepositoryExists(name.clone()));
             }
-            if self.fence_entry(&resolution).await? {
+            if self.fence_entry(credential, &resolution).await? {
                 let last_deleted = resolution.get_last_deleted().cloned();
                 return Ok(FreeName { entry_bytes: Some(resolution.entry_bytes), last_deleted });
             }
@@ -218,21 +238,25 @@ impl Repositories {
     }
 
     /// Removes an entry that cannot become valid. A failure is harmless: the next owner of the name replaces it.
-    pub(super) async fn remove_entry(&self, resolution: Resolution) {
+    pub(super) async fn remove_entry(&self, credential: Credential, resolution: Resolution) {
         let name = &resolution.entry.name;
-        if let Err(error) = self.swap_entry(name, Some(resolution.entry_bytes), None).await {
+        if let Err(error) = self.swap_entry(credential, name, Some(resolution.entry_bytes), None).await {
             tracing::debug!(%name, %error, "cannot remove an invalid catalog entry");
         }
     }
 
     /// Removes the entry of `name` if it leads to no repository, live or deleted.
-    pub(super) async fn remove_unused_entry(&self, name: &RepositoryName) -> Result<()> {
+    pub(super) async fn remove_unused_entry(
+        &self,
+        credential: Credential,
+        name: &RepositoryName,
+    ) -> Result<()> {
         let resolution = self.resolve_name(name).await?.filter(|resolution| !resolution.is_valid());
         if let Some(resolution) = resolution
             && self.read_deleted(name, resolution.get_last_deleted()).await?.is_none()
-            && self.fence_entry(&resolution).await?
+            && self.fence_entry(credential, &resolution).await?
         {
-            self.remove_entry(resolution).await;
+            self.remove_entry(credential, resolution).await;
         }
         Ok(())
     }

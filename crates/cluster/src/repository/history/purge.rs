@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use refquorum_replication::{Command, Registers, Selector, UpdateOutcome, UpdateRequest, Value, Vote};
+use refquorum_replication::{Command, Registers, Selector, UpdateOutcome, Value, Vote};
 use refquorum_storage::Storage;
 use refquorum_types::{Epoch, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ use smallvec::smallvec;
 use super::entries::HistoryEntry;
 use crate::replica_host::register::{ReadRegister, SwapRegister};
 use crate::replica_host::{ReadOptions, read_stored_value};
-use crate::{Error, Repositories, Repository, Result};
+use crate::{ConfirmedRepository, Credential, Error, Repositories, Repository, Result};
 
 /// The register's value has the fields of a [`Horizon`] as big-endian numbers of 64 bits, with the low half of
 /// `purge_count` before its high half. Disk format 3 has only the first.
@@ -127,7 +127,7 @@ impl Horizon {
 
     /// Returns the horizon that a vote may commit.
     pub fn from_vote(vote: &Vote) -> Self {
-        // The register is the only write of its transactions.
+        // The register is the first write of its transactions.
         let write = vote.transaction.writes.first().filter(|write| write.name.as_str() == HORIZON_NAME);
         Self::from_value(write.and_then(|write| write.value.as_ref()))
     }
@@ -135,7 +135,11 @@ impl Horizon {
 
 impl Repositories {
     /// Counts an erasure of a purged repository, so that a restored disk repeats it. Any node can call this.
-    pub(crate) async fn count_erasure(&self, repository: &RepositoryId) -> Result<()> {
+    pub(crate) async fn count_erasure(
+        &self,
+        credential: Credential,
+        repository: &RepositoryId,
+    ) -> Result<()> {
         let (repository, name) = (repository.clone(), RefName::from_trusted(HORIZON_NAME));
         let read = ReadRegister { repository: repository.clone(), name: name.clone() };
         let expected = self.replicas.read_register(read).await?;
@@ -144,7 +148,7 @@ impl Repositories {
         let new = Some(horizon.encode_data());
         let swap = SwapRegister { repository, name, expected, new, removes_descendants: false };
         // Only a concurrent purge fails the swap, and that raises the count too.
-        self.replicas.swap_register(swap).await.map(drop)
+        self.replicas.swap_register(credential, swap).await.map(drop)
     }
 }
 
@@ -155,14 +159,15 @@ impl Repository {
         let data = self.repositories.replicas.read_register(ReadRegister { repository, name }).await?;
         Ok(Horizon::from_data(data.as_ref()))
     }
+}
 
+impl ConfirmedRepository {
     /// Reads all refs. Then makes every replica, also a future one, discard the values that refs lost more than
     /// `retention` ago, and with `is_erasure` complete an erasure. Returns whether `retention` is shorter than the
     /// configured one.
     pub(crate) async fn purge_history(&self, retention: Option<Duration>, is_erasure: bool) -> Result<bool> {
         let (context, replicas) = (&self.repositories.context, &self.repositories.replicas);
         let retention = retention.filter(|retention| *retention < context.config.retention);
-        self.confirm_local_root().await?;
         if retention.is_some() {
             // Every Prepare that follows the new horizon then finds the earlier updates applied.
             self.read_on_majority().await?;
@@ -171,7 +176,7 @@ impl Repository {
         let selectors = smallvec![Selector::Prefix("".into())];
         let read = replicas.read_registers(&self.handle, selectors, ReadOptions::WAITING, Vec::new());
         let registers = read.await.map_err(|error| context.build_no_quorum_error(error))?;
-        self.check_root(&registers)?;
+        self.check_name(&registers)?;
         let mut min_horizon = Horizon::from_registers(&registers);
         if retention == Some(Duration::ZERO) {
             // Acceptors compare with the known count, which can exceed that of the register.
@@ -195,9 +200,9 @@ impl Repository {
     }
 
     async fn raise_horizon(&self, min_horizon: Horizon, is_erasure: bool) -> Result<()> {
-        let replicas = &self.repositories.replicas;
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let expected = self.handle.get_registers().get_value(HORIZON_NAME).cloned();
+            let snapshot = self.take_snapshot()?;
+            let expected = snapshot.get_registers().get_value(HORIZON_NAME).cloned();
             let old_horizon = Horizon::from_value(expected.as_ref());
             let mut horizon = old_horizon.merge_horizon(min_horizon);
             horizon.erasure_count += u64::from(is_erasure);
@@ -205,16 +210,9 @@ impl Repository {
                 return Ok(());
             }
             let (name, new) = (RefName::from_trusted(HORIZON_NAME), Some(Value::Data(horizon.encode_data())));
-            let commands = vec![Command { name, expected, new }];
-            self.check_token().await?;
-            let authorization = self.build_authorization();
-            let request = UpdateRequest {
-                commands,
-                ignores_size_limit: true,
-                authorization,
-                ..UpdateRequest::default()
-            };
-            match replicas.update_registers(&self.handle, request).await {
+            let mut request = snapshot.build_request(vec![Command { name, expected, new }]);
+            request.update.ignores_size_limit = true;
+            match self.propose_update(request).await? {
                 UpdateOutcome::Committed => return Ok(()),
                 UpdateOutcome::Rejected(_) | UpdateOutcome::Superseded => {}
                 UpdateOutcome::Refused => return Err(Error::from_refused_update()),

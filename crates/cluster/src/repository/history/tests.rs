@@ -11,7 +11,7 @@ use refquorum_types::{ObjectFormat, ObjectId, RefName, RepositoryName};
 
 use crate::replica_host::Event;
 use crate::test_node::{TestNode, wait_until};
-use crate::{RefUpdate, Repository, RepositorySettings};
+use crate::{Credential, RefUpdate, Repository, RepositorySettings};
 
 /// Returns the nodes, their replicas of a new repository, and the name and the oid of its one tag.
 async fn create_tag() -> (Vec<TestNode>, Vec<Repository>, RefName, Option<ObjectId>) {
@@ -20,7 +20,12 @@ async fn create_tag() -> (Vec<TestNode>, Vec<Repository>, RefName, Option<Object
     let (name, object_format) = (RefName::from_trusted("refs/tags/a"), ObjectFormat::Sha1);
     let settings =
         RepositorySettings { default_branch: RefName::from_trusted("refs/heads/main"), object_format };
-    nodes[0].cluster.repositories.create_repository(&repository_name, settings).await.unwrap();
+    nodes[0]
+        .cluster
+        .repositories
+        .create_repository(Credential::for_node(), &repository_name, settings)
+        .await
+        .unwrap();
     let mut replicas = Vec::new();
     for node in &nodes {
         replicas.push(node.cluster.repositories.open_repository(&repository_name, 0).await.unwrap());
@@ -30,7 +35,10 @@ async fn create_tag() -> (Vec<TestNode>, Vec<Repository>, RefName, Option<Object
     let oid = hash_object(object_format, ObjectKind::Blob, b"").ok();
     let creation = RefUpdate { name: name.clone(), old_oid: None, new_oid: oid };
     let pack = PackData::Memory(writer.finish_pack().unwrap().into());
-    assert_eq!(repository.update_refs(&[creation], true, Some(pack)).await.unwrap(), [Ok(())]);
+    assert_eq!(
+        repository.update_refs(&TestNode::build_writer(), &[creation], true, Some(pack)).await.unwrap(),
+        [Ok(())]
+    );
     (nodes, replicas, name, oid)
 }
 
@@ -74,11 +82,11 @@ async fn assert_history(
 async fn keeps_an_update_that_was_built_before_a_purge() {
     let (_nodes, replicas, name, oid) = create_tag().await;
     let vote = build_deletion(&replicas[0], &name);
-    replicas[0].collect_garbage(Some(Duration::ZERO)).await.unwrap();
+    TestNode::collect_garbage(&replicas[0], Some(Duration::ZERO)).await.unwrap();
     // The delayed Accept arrives, and its coordinator then makes another attempt.
     deliver_accept(&replicas, &vote);
     let deletion = RefUpdate { name: name.clone(), old_oid: oid, new_oid: None };
-    replicas[0].update_refs(&[deletion], true, None).await.unwrap();
+    replicas[0].update_refs(&TestNode::build_writer(), &[deletion], true, None).await.unwrap();
     assert_history(&replicas, &name, &[(oid, None)]).await;
 }
 
@@ -89,7 +97,7 @@ async fn purges_a_change_that_is_dated_after_the_purge() {
     vote.accept_time.as_mut().unwrap().unix_time += Duration::from_hours(1);
     deliver_accept(&replicas, &vote);
     wait_until("the tag is deleted", || replicas[0].get_local_refs().get_ref(name.as_str()).is_none()).await;
-    replicas[0].collect_garbage(Some(Duration::ZERO)).await.unwrap();
+    TestNode::collect_garbage(&replicas[0], Some(Duration::ZERO)).await.unwrap();
     assert_history(&replicas, &name, &[]).await;
 }
 
@@ -101,7 +109,7 @@ async fn purges_an_entry_whose_count_exceeds_that_of_the_register() {
     vote.accept_time.as_mut().unwrap().purge_count = 3;
     deliver_accept(&replicas, &vote);
     wait_until("the tag is deleted", || replicas[0].get_local_refs().get_ref(name.as_str()).is_none()).await;
-    replicas[0].collect_garbage(Some(Duration::ZERO)).await.unwrap();
+    TestNode::collect_garbage(&replicas[0], Some(Duration::ZERO)).await.unwrap();
     assert_history(&replicas, &name, &[]).await;
 }
 

@@ -1,19 +1,18 @@
 //! Bounds the bytes of ref updates in flight. Large updates of one repository commit one at a time, on all nodes.
 
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use refquorum_replication::{Command, ReadError, Registers, Selector, UpdateOutcome, UpdateRequest, Value};
-use refquorum_types::{QUORUM_SIZE, RefName, RepositoryId};
+use refquorum_types::{QUORUM_SIZE, RepositoryId};
 use tokio::sync::{MutexGuard, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 
-use super::build_guarded_request;
 use crate::admission::growth::{GrowthPermit, compute_allowance, compute_size_threshold};
 use crate::replica_host::ReadOptions;
-use crate::{Error, Repository, Result};
+use crate::repository::confirmed::LOCK_NAME;
+use crate::{ConfirmedRepository, Error, Repository, Result};
 
 /// Sizes count 64 bytes and the name for each ref, as `max_refs_size` does.
 pub(super) const MAX_TRANSACTION_SIZE: usize = 16 << 20;
@@ -30,9 +29,6 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The wait for a lock ends after this many consecutive polls without a responsive majority. Unlike elapsed time,
 /// the count does not grow during a pause of this node.
 const MAX_NO_MAJORITY_POLL_COUNT: u32 = 400;
-
-/// No ref has this name, because a component of a ref name cannot start with a period.
-static LOCK_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from_trusted("refs/.lock"));
 
 /// The nonces for which this node has waited, each with the time at which it first did. They outlast a request, or a
 /// client that gives up before [`LOCK_TIMEOUT`] would never replace one.
@@ -61,7 +57,7 @@ pub(super) struct UpdatePermit<'a> {
 
 /// A nonce that this node has proposed for [`LOCK_NAME`]. Its last 8 bytes are the growth of the update.
 struct Lock<'a> {
-    repository: &'a Repository,
+    repository: &'a ConfirmedRepository,
     nonce: Value,
     _local_guard: MutexGuard<'a, ()>,
 }
@@ -83,19 +79,18 @@ impl Lock<'_> {
     }
 
     fn can_reach_majority(&self) -> bool {
-        let Repository { repositories, handle, .. } = self.repository;
+        let Repository { repositories, handle, .. } = &**self.repository;
         let peer_count = repositories.context.list_responsive_replicas(handle.id.group).len();
         peer_count + 1 >= QUORUM_SIZE && !self.repository.has_left_seat() && handle.get_divergence().is_none()
     }
 
     async fn write_nonce(&self) -> Result<()> {
-        let Repository { repositories, handle, .. } = self.repository;
+        let Repository { repositories, handle, .. } = &**self.repository;
         let mut has_contention = false;
         let mut no_majority_poll_count = 0;
         loop {
-            let registers = handle.get_registers();
-            self.repository.check_root(&registers)?;
-            let expected = registers.get_value(LOCK_NAME.as_str()).cloned();
+            let snapshot = self.repository.take_snapshot()?;
+            let expected = snapshot.get_registers().get_value(LOCK_NAME.as_str()).cloned();
             let lock_age = repositories.observed_locks.measure_age(&handle.id, expected.as_ref());
             // An attempt with an unknown outcome has committed.
             if expected.as_ref() == Some(&self.nonce) {
@@ -105,9 +100,9 @@ impl Lock<'_> {
             if expected.is_none() || lock_age >= LOCK_TIMEOUT {
                 let commands =
                     vec![Command { name: LOCK_NAME.clone(), expected, new: Some(self.nonce.clone()) }];
-                let request =
-                    UpdateRequest { ignores_size_limit: true, ..build_guarded_request(commands, &registers) };
-                match repositories.replicas.update_registers(handle, request).await {
+                let mut request = snapshot.build_request(commands);
+                request.update.ignores_size_limit = true;
+                match self.repository.propose_internal_update(request).await {
                     UpdateOutcome::Committed => return Ok(()),
                     UpdateOutcome::Rejected(_) | UpdateOutcome::Superseded => {}
                     UpdateOutcome::Refused | UpdateOutcome::Unknown => {
@@ -145,7 +140,7 @@ async fn acquire_size(semaphore: &Semaphore, size: usize) -> SemaphorePermit<'_>
     semaphore.acquire_many(size as u32).await.expect("the semaphore is never closed")
 }
 
-impl Repository {
+impl ConfirmedRepository {
     /// Reads all refs, which makes the local size current and renews this node's allowance for growth.
     fn confirm_size(&self) -> impl Future<Output = Result<(), ReadError>> + use<> {
         let (replicas, handle) = (self.repositories.replicas.clone(), self.handle.clone());
@@ -240,6 +235,7 @@ impl Repository {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Credential;
     use crate::test_node::TestNode;
 
     async fn write_foreign_lock(repository: &Repository) {
@@ -253,7 +249,10 @@ mod tests {
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn continues_the_wait_for_a_lock_in_the_next_request() {
         let nodes = TestNode::start_cluster().await;
-        let repository = &TestNode::create_repository(&nodes).await[0];
+        let repository = &TestNode::create_repository(&nodes).await[0]
+            .confirm_write(Credential::for_node())
+            .await
+            .unwrap();
         write_foreign_lock(repository).await;
         let try_lock = || timeout(LOCK_TIMEOUT * 2 / 3, repository.admit_update(MAX_SMALL_SIZE + 1, 0));
         assert!(try_lock().await.is_err());
@@ -263,7 +262,10 @@ mod tests {
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn ends_the_wait_for_a_lock_after_the_loss_of_the_majority() {
         let nodes = TestNode::start_cluster().await;
-        let repository = &TestNode::create_repository(&nodes).await[0];
+        let repository = &TestNode::create_repository(&nodes).await[0]
+            .confirm_write(Credential::for_node())
+            .await
+            .unwrap();
         write_foreign_lock(repository).await;
         for node in &nodes[2..] {
             node.cluster.context.transport.shutdown().await;

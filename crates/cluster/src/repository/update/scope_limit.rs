@@ -3,15 +3,13 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use refquorum_replication::{
-    Command, Registers, UpdateOutcome, UpdateRequest, compute_max_data_size, estimate_size,
-};
+use refquorum_replication::{Command, Registers, UpdateOutcome, compute_max_data_size, estimate_size};
 use refquorum_types::RefName;
 
 use super::large_updates::MAX_SMALL_SIZE;
-use super::{Push, RefError, build_guarded_request};
+use super::{RefError, Update, Writer};
 use crate::repository::receipts::{build_expiry_command, build_register_prefix};
-use crate::{Error, Repository, Result};
+use crate::{ConfirmedRepository, Error, Result};
 
 /// Tokens for a whole namespace leave `max_refs_size` divided by this to all others. The rest exceeds the size
 /// from which tombstones are purged early.
@@ -67,7 +65,7 @@ fn list_expiry_commands(
     Ok(commands)
 }
 
-impl Repository {
+impl Writer {
     /// Applies `max_scope_percent` to the refs under `prefixes`, which the request's token may write, and to their
     /// receipts. A prefix of a whole namespace, such as `refs/heads/`, only has to leave a reserve.
     pub fn set_write_prefixes<'a>(&mut self, prefixes: impl Iterator<Item = &'a Arc<str>>) {
@@ -85,7 +83,9 @@ impl Repository {
         (self.limited_prefixes, self.namespace_prefixes) =
             (add_receipts(limited_prefixes), add_receipts(namespace_prefixes));
     }
+}
 
+impl ConfirmedRepository {
     async fn measure_scope(&self, prefixes: &[Arc<str>]) -> ScopeUsage {
         let (registers, prefixes) = (self.handle.get_registers(), prefixes.to_vec());
         match measure_scope(&registers, &prefixes, MAX_SMALL_SIZE) {
@@ -99,28 +99,29 @@ impl Repository {
 
     /// Deletes some of the expired receipts under `prefixes`, and returns whether there were any.
     async fn delete_expired_receipts(&self, prefixes: &[Arc<str>]) -> Result<bool> {
-        let (registers, prefixes) = (self.handle.get_registers(), prefixes.to_vec());
+        let (snapshot, prefixes) = (self.take_snapshot()?, prefixes.to_vec());
         let now = self.repositories.context.get_confirmed_time();
         let build_request = move || {
-            list_expiry_commands(&registers, &prefixes, now)
-                .map(|commands| build_guarded_request(commands, &registers))
+            list_expiry_commands(snapshot.get_registers(), &prefixes, now)
+                .map(|commands| snapshot.build_request(commands))
         };
         let request = self.repositories.context.run_blocking(build_request).await?;
-        if request.commands.is_empty() {
+        if request.update.commands.is_empty() {
             return Ok(false);
         }
-        match self.repositories.replicas.update_registers(&self.handle, request).await {
+        match self.propose_internal_update(request).await {
             UpdateOutcome::Committed | UpdateOutcome::Rejected(_) => Ok(true),
             _ => Err(self.build_refusal()),
         }
     }
 
     async fn purge_tombstones(&self, directory: RefName) -> Result<()> {
-        let registers = self.handle.get_registers();
-        let value = registers.get_value(directory.as_str()).cloned();
+        let snapshot = self.take_snapshot()?;
+        let value = snapshot.get_registers().get_value(directory.as_str()).cloned();
         let commands = vec![Command { name: directory, expected: value.clone(), new: value }];
-        let request = UpdateRequest { is_exclusive: true, ..build_guarded_request(commands, &registers) };
-        match self.repositories.replicas.update_registers(&self.handle, request).await {
+        let mut request = snapshot.build_request(commands);
+        request.update.is_exclusive = true;
+        match self.propose_internal_update(request).await {
             UpdateOutcome::Committed => Ok(()),
             _ => Err(Error::Overloaded("the deleted refs in the token's scope are not purged yet".into())),
         }
@@ -132,19 +133,20 @@ fn compute_growth_under(prefixes: &[Arc<str>], command: &Command) -> usize {
     if is_covered { command.compute_max_growth() } else { 0 }
 }
 
-impl Push<'_> {
+impl Update<'_> {
     /// Fails the commands that enlarge the token's scope if they take it above the limit. Its tombstones may add
     /// half of the limit, and are then purged.
-    pub(super) async fn check_scope_limit(&mut self) -> Result<()> {
-        let (repository, limits) = (self.repository, &self.repository.repositories.context.config.limits);
-        if !repository.namespace_prefixes.is_empty() {
-            Box::pin(self.check_reserve()).await?;
+    pub(super) async fn check_scope_limit(&mut self, repository: &ConfirmedRepository) -> Result<()> {
+        let (writer, limits) = (self.writer, &repository.repositories.context.config.limits);
+        if !writer.namespace_prefixes.is_empty() {
+            Box::pin(self.check_reserve(repository)).await?;
         }
         let (prefixes, max_size) =
-            (&repository.limited_prefixes, (limits.max_refs_size * limits.max_scope_percent / 100) as usize);
+            (&writer.limited_prefixes, (limits.max_refs_size * limits.max_scope_percent / 100) as usize);
         let get_growth = |command: &Command| compute_growth_under(prefixes, command);
-        let usage =
-            self.check_live_size(prefixes, max_size, get_growth, RefError::ScopeFull { max_size }).await?;
+        let usage = self
+            .check_live_size(repository, prefixes, max_size, get_growth, RefError::ScopeFull { max_size })
+            .await?;
         if let Some((_, directory)) = usage.purge_candidate.filter(|_| usage.tombstone_size > max_size / 2) {
             Box::pin(repository.purge_tombstones(directory)).await?;
         }
@@ -152,10 +154,10 @@ impl Push<'_> {
     }
 
     /// Fails the commands under a whole namespace that would use the reserve, of all registers or of the receipts.
-    async fn check_reserve(&mut self) -> Result<()> {
-        let repository = self.repository;
+    async fn check_reserve(&mut self, repository: &ConfirmedRepository) -> Result<()> {
+        let writer = self.writer;
         let max_refs_size = repository.repositories.context.config.limits.max_refs_size as usize;
-        let get_growth = |command: &Command| compute_growth_under(&repository.namespace_prefixes, command);
+        let get_growth = |command: &Command| compute_growth_under(&writer.namespace_prefixes, command);
         let (growth, reserve) = (self.sum_growth(get_growth), max_refs_size / RESERVE_DIVISOR);
         let max_size = max_refs_size - reserve;
         let is_full = || growth > 0 && repository.handle.get_registers_size() + growth > max_size;
@@ -169,7 +171,7 @@ impl Push<'_> {
             ([build_register_prefix("").into()], compute_max_data_size(max_refs_size) - reserve);
         let get_growth =
             |command: &Command| get_growth(command).min(compute_growth_under(&receipts, command));
-        self.check_live_size(&receipts, max_size, get_growth, RefError::TooManyRefs { max_size })
+        self.check_live_size(repository, &receipts, max_size, get_growth, RefError::TooManyRefs { max_size })
             .await
             .map(drop)
     }
@@ -178,12 +180,13 @@ impl Push<'_> {
     /// Otherwise returns the usage, if it was measured.
     async fn check_live_size(
         &mut self,
+        repository: &ConfirmedRepository,
         prefixes: &[Arc<str>],
         max_size: usize,
         get_growth: impl Fn(&Command) -> usize + Copy,
         error: RefError,
     ) -> Result<ScopeUsage> {
-        let (repository, growth) = (self.repository, self.sum_growth(get_growth));
+        let growth = self.sum_growth(get_growth);
         if growth == 0 || repository.handle.get_registers_size() + growth <= max_size {
             return Ok(ScopeUsage::default());
         }

@@ -1,0 +1,148 @@
+//! The authority for a request, in a form that any node can check.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use refquorum_config::{KeyFingerprint, TokenKey, TokenKeys};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, NodeContext, Result};
+
+/// The verified token of a client, or the authority of a node itself. Every write takes one, and checks it again
+/// before each proposal. It holds no secret, and only a peer may supply a serialized one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credential(Option<VerifiedToken>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct VerifiedToken {
+    id: [u8; 16],
+    expiry_unix_milliseconds: u64,
+    key: KeyFingerprint,
+    /// See [`Credential::skip_expiry_checks`].
+    checks_expiry: bool,
+}
+
+/// Identifies a token in the revocation list.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct RevocationKey {
+    pub id: u128,
+    /// Unix seconds, rounded up.
+    pub expires_at: u64,
+}
+
+impl Credential {
+    /// Returns the credential of a token whose signature the caller has verified with `key`.
+    pub fn from_token(id: u128, expiry_unix_milliseconds: u64, key: KeyFingerprint) -> Self {
+        Self(Some(VerifiedToken { id: id.to_be_bytes(), expiry_unix_milliseconds, key, checks_expiry: true }))
+    }
+
+    /// Returns the credential of a write that no client has requested, which passes every check.
+    /// `server/clippy.toml` disallows it in routes.
+    pub const fn for_node() -> Self {
+        Self(None)
+    }
+
+    /// Returns the credential of a request that may outlast its token, such as an upload that began in time.
+    /// A revocation or the removal of the key still ends it.
+    #[must_use]
+    pub fn skip_expiry_checks(self) -> Self {
+        Self(self.0.map(|token| VerifiedToken { checks_expiry: false, ..token }))
+    }
+
+    pub(crate) fn get_revocation_key(&self) -> Option<RevocationKey> {
+        self.0.as_ref().map(|token| RevocationKey {
+            id: u128::from_be_bytes(token.id),
+            expires_at: token.expiry_unix_milliseconds.div_ceil(1000),
+        })
+    }
+
+    fn get_checked_expiry_time(&self) -> Option<SystemTime> {
+        let token = self.0.as_ref().filter(|token| token.checks_expiry)?;
+        Some(SystemTime::UNIX_EPOCH + Duration::from_millis(token.expiry_unix_milliseconds))
+    }
+}
+
+fn build_unconfirmed_expiry_error() -> Error {
+    let cause =
+        "the token has expired by the clock of this node or of two peers, but too few clocks confirm that";
+    Error::NoQuorum(cause.into())
+}
+
+impl NodeContext {
+    /// Replaces the keys whose credentials this node accepts.
+    pub fn set_token_keys(&self, keys: &TokenKeys) {
+        let fingerprints = keys.get_keys().iter().map(TokenKey::compute_fingerprint).collect();
+        self.key_fingerprints.store(Arc::new(fingerprints));
+    }
+
+    /// Checks `credential` against this node's keys, cluster time and revocation list. After a read, that list is
+    /// current.
+    pub fn check_credential(&self, credential: Credential) -> Result<()> {
+        let Some(token) = &credential.0 else { return Ok(()) };
+        self.check_key(token.key)?;
+        let expiry = credential.get_checked_expiry_time().map(|time| (time, self.get_token_time_range()));
+        if expiry.as_ref().is_some_and(|(expiry_time, time_range)| expiry_time <= time_range.start()) {
+            return Err(Error::InvalidToken("the token has expired".into()));
+        }
+        if credential.get_revocation_key().is_some_and(|key| self.is_token_revoked(key.id, key.expires_at)) {
+            return Err(Error::RevokedToken);
+        }
+        if expiry.is_some_and(|(expiry_time, time_range)| expiry_time <= *time_range.end()) {
+            return Err(build_unconfirmed_expiry_error());
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::check_credential`], but first measures the clocks if the token may have expired during a
+    /// suspension of this node.
+    pub async fn check_arriving_credential(self: &Arc<Self>, credential: Credential) -> Result<()> {
+        let is_unconfirmed =
+            credential.get_checked_expiry_time().is_some_and(|time| self.may_have_skipped_time(time))
+                && Box::pin(self.require_new_measurement()).await.is_err();
+        self.check_credential(credential)?;
+        if is_unconfirmed { Err(build_unconfirmed_expiry_error()) } else { Ok(()) }
+    }
+
+    fn check_key(&self, key: KeyFingerprint) -> Result<()> {
+        match &self.key_fingerprints.load()[..] {
+            [] => Err(Error::Overloaded("the node has not loaded its token keys yet".into())),
+            fingerprints if fingerprints.contains(&key) => Ok(()),
+            _ => Err(Error::InvalidToken("the token is invalid".into())),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::encoding::{decode_value, encode_value};
+    use crate::test_node::TestNode;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn checks_the_key_expiry_and_revocation_of_a_serialized_credential() {
+        let (nodes, mut keys) = (TestNode::start_cluster().await, TokenKeys::generate_new());
+        let (context, key) = (&nodes[1].cluster.context, keys.add_key().clone());
+        context.require_cluster_time().await.unwrap();
+        let check_copy = |credential: Credential| {
+            let copy = decode_value(&encode_value(&credential)).unwrap();
+            context.check_credential(copy).map_err(|error| error.to_string())
+        };
+        let [valid, expired, revoked] = [(1, u64::MAX), (2, 1000), (3, u64::MAX)]
+            .map(|(id, expiry)| Credential::from_token(id, expiry, key.compute_fingerprint()));
+        assert_eq!(check_copy(valid).unwrap_err(), "overloaded: the node has not loaded its token keys yet");
+
+        context.set_token_keys(&keys);
+        nodes[0].revoke_credential(revoked).await;
+        assert_eq!(check_copy(valid), Ok(()));
+        assert_eq!(check_copy(expired).unwrap_err(), "the token has expired");
+        assert_eq!(check_copy(expired.skip_expiry_checks()), Ok(()));
+        assert_eq!(check_copy(revoked.skip_expiry_checks()).unwrap_err(), "the token has been revoked");
+
+        let other_secret = TokenKey { secret: [0; 32], ..key.clone() }.compute_fingerprint();
+        let result = check_copy(Credential::from_token(1, u64::MAX, other_secret));
+        assert_eq!(result.unwrap_err(), "the token is invalid");
+        keys.remove_key(&key.id).unwrap();
+        context.set_token_keys(&keys);
+        assert_eq!(check_copy(valid.skip_expiry_checks()).unwrap_err(), "the token is invalid");
+    }
+}

@@ -1,0 +1,149 @@
+//! The only way in which a request stores objects in a repository, or proposes a transaction to it.
+
+use std::io;
+use std::ops::Deref;
+use std::sync::LazyLock;
+
+use refquorum_git::{Error as GitError, IndexedPack};
+use refquorum_replication::{
+    Authorization, Command, Guard, ReadError, Registers, UpdateOutcome, UpdateRequest,
+};
+use refquorum_storage::{InsertError, Pin};
+use refquorum_types::RefName;
+
+use super::catalog::ROOT_NAME;
+use crate::{Credential, Error, MutableSettings, Repository, Result};
+
+/// The lock of large updates. No ref has this name, because a component of a ref name cannot start with a period.
+pub(crate) static LOCK_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from_trusted("refs/.lock"));
+pub(super) const MAX_STORED_SIZE_NAME: &str = "max_stored_size";
+
+/// A repository for which a majority has confirmed, after the arrival of a request, that it has the requested name
+/// and that the request's credential is valid. Either can change afterwards, so each proposal checks both again.
+#[derive(Clone)]
+pub struct ConfirmedRepository {
+    repository: Repository,
+    credential: Credential,
+}
+
+/// Local registers in which the repository has the requested name.
+pub(crate) struct GuardedSnapshot {
+    registers: Registers,
+    pub settings: MutableSettings,
+}
+
+/// A request that is rejected if the root changes after its [`GuardedSnapshot`].
+pub(crate) struct GuardedRequest {
+    /// [`ConfirmedRepository::propose_update`] sets its `guard` and its `authorization`.
+    pub update: UpdateRequest,
+    guard: Guard,
+}
+
+impl GuardedSnapshot {
+    pub fn get_registers(&self) -> &Registers {
+        &self.registers
+    }
+
+    pub fn build_request(&self, mut commands: Vec<Command>) -> GuardedRequest {
+        // Only a transaction that writes a name in the root's directory is ordered with the writes of the root.
+        if !commands.iter().any(|command| ROOT_NAME.covers_name(command.name.as_str())) {
+            let value = self.registers.get_value(LOCK_NAME.as_str()).cloned();
+            commands.push(Command { name: LOCK_NAME.clone(), expected: value.clone(), new: value });
+        }
+        let guard = Guard {
+            name: ROOT_NAME.clone(),
+            expected: self.registers.get_value(ROOT_NAME.as_str()).cloned(),
+        };
+        GuardedRequest { update: UpdateRequest { commands, ..UpdateRequest::default() }, guard }
+    }
+}
+
+impl Repository {
+    /// Confirms the name and `credential`. That needs a barrier only if no read has followed the opening.
+    pub async fn confirm_write(&self, credential: Credential) -> Result<ConfirmedRepository> {
+        self.confirm_root().await?;
+        let confirmed = ConfirmedRepository { repository: self.clone(), credential };
+        confirmed.check_credential().await?;
+        Ok(confirmed)
+    }
+
+    /// Like [`Self::confirm_write`], with [`Self::confirm_local_root`].
+    pub async fn confirm_local_write(&self, credential: Credential) -> Result<ConfirmedRepository> {
+        self.confirm_local_root().await?;
+        self.confirm_write(credential).await
+    }
+}
+
+impl Deref for ConfirmedRepository {
+    type Target = Repository;
+
+    fn deref(&self) -> &Repository {
+        &self.repository
+    }
+}
+
+impl ConfirmedRepository {
+    /// Stores and pins a validated pack, unless it exceeds `max_stored_size` or the repository is purged.
+    ///
+    /// The erasure permit covers only the insertion. An erasure waits for every permit, and must wait neither for a
+    /// validation nor for its own request.
+    pub(crate) fn insert_pack(
+        &self,
+        pack: IndexedPack,
+        max_stored_size: Option<u64>,
+    ) -> Result<Pin, GitError> {
+        let _permit = self.handle.transfer.gate.acquire_permit()?;
+        self.handle.objects.insert_pushed_pack(pack, max_stored_size).map_err(|error| match error {
+            InsertError::SizeLimit { size, limit } => {
+                GitError::LimitExceeded { name: MAX_STORED_SIZE_NAME, limit, actual: size }
+            }
+            InsertError::Io(error) => error.into(),
+            error => io::Error::other(error).into(),
+        })
+    }
+
+    /// Fails with [`Error::Moved`] if this replica has applied a rename or deletion since the opening.
+    pub(crate) fn take_snapshot(&self) -> Result<GuardedSnapshot> {
+        let registers = self.handle.get_registers();
+        Ok(GuardedSnapshot { settings: self.check_name(&registers)?, registers })
+    }
+
+    /// Checks the credential, and again after the replica's own waits for a lock and a ballot. If only the second
+    /// check fails, the outcome is [`UpdateOutcome::Superseded`].
+    pub(crate) async fn propose_update(&self, request: GuardedRequest) -> Result<UpdateOutcome> {
+        self.check_credential().await?;
+        Ok(self.submit_request(request, Some(self.build_authorization())).await)
+    }
+
+    /// Proposes a write that no client can observe, such as that of a lock, without another check of the credential.
+    pub(super) async fn propose_internal_update(&self, request: GuardedRequest) -> UpdateOutcome {
+        self.submit_request(request, None).await
+    }
+
+    fn submit_request(
+        &self,
+        GuardedRequest { update, guard }: GuardedRequest,
+        authorization: Option<Authorization>,
+    ) -> impl Future<Output = UpdateOutcome> {
+        let request = UpdateRequest { guard: Some(guard), authorization, ..update };
+        self.repositories.replicas.update_registers(&self.handle, request)
+    }
+
+    /// Returns once this node's revocation list is current, and fails if the credential is invalid.
+    async fn check_credential(&self) -> Result<()> {
+        match self.repositories.replicas.confirm_revocations(&self.handle).await {
+            Ok(()) => self.repositories.context.check_credential(self.credential),
+            Err(ReadError::NotVoter) => Err(Error::Moved),
+            Err(error) => Err(self.repositories.context.build_no_quorum_error(error)),
+        }
+    }
+
+    fn build_authorization(&self) -> Authorization {
+        let (context, credential) = (self.repositories.context.clone(), self.credential);
+        let is_valid = move || context.check_credential(credential).is_ok();
+        self.repositories.replicas.build_authorization(&self.handle, is_valid)
+    }
+}
+
+#[cfg(test)]
+mod tests;

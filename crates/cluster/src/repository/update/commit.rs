@@ -1,0 +1,107 @@
+//! The last stage of an update: its transactions.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use refquorum_replication::{Guard, Rejection, TransactionId, UpdateOutcome};
+
+use super::Update;
+use super::large_updates::UpdatePermit;
+use crate::repository::claims::Claim;
+use crate::repository::confirmed::{GuardedRequest, GuardedSnapshot};
+use crate::{ConfirmedRepository, Error, Result};
+
+/// Bounds the transactions of one update whose refs change their versions but keep the expected values.
+const MAX_SUPERSEDED_COUNT: usize = 16;
+/// A push releases the turn of its ref if the node that has proxied it does not answer in this time.
+const CLAIM_TURN_TIMEOUT: Duration = Duration::from_millis(50);
+
+fn build_lock_error() -> Error {
+    Error::Overloaded("another large update of the repository has taken the lock".into())
+}
+
+impl Update<'_> {
+    pub(super) async fn commit_commands(&mut self, confirmed: &ConfirmedRepository) -> Result<()> {
+        let repositories = &confirmed.repositories;
+        let (context, mut superseded_count) = (&repositories.context, 0);
+        if self.commands.is_empty() {
+            return Ok(());
+        }
+        context.require_cluster_time().await?;
+        let growth = self.commands.iter().map(|(_, command)| command.compute_max_growth()).sum();
+        let permit = confirmed.admit_update(self.size, growth).await?;
+        self.check_scope_limit(confirmed).await?;
+        while !self.commands.is_empty() {
+            let snapshot = confirmed.take_snapshot()?;
+            self.enforce_policy(&snapshot.settings).await?;
+            if self.commands.is_empty() {
+                break;
+            }
+            if permit.has_lost_lock(snapshot.get_registers()) {
+                return Err(build_lock_error());
+            }
+            if let Some(Guard { name, expected }) = &self.local_guard
+                && snapshot.get_registers().get_value(name.as_str()) != expected.as_ref()
+            {
+                self.reject_commands(vec![(self.commands.len() - 1, Rejection::Stale { actual: None })]);
+                continue;
+            }
+            let (request, claim) = self.build_transaction(snapshot, &permit).await;
+            self.claim_transaction(&claim).await?;
+            match confirmed.propose_update(request).await? {
+                UpdateOutcome::Committed => break,
+                UpdateOutcome::Rejected(rejections) if matches!(rejections.last(), Some((index, Rejection::Stale { .. })) if *index == self.commands.len()) =>
+                {
+                    return Err(build_lock_error());
+                }
+                UpdateOutcome::Rejected(rejections) => self.reject_commands(rejections),
+                UpdateOutcome::Refused => return Err(self.repository.build_refusal()),
+                UpdateOutcome::Superseded if superseded_count < MAX_SUPERSEDED_COUNT => superseded_count += 1,
+                UpdateOutcome::Superseded => {
+                    return Err(Error::Overloaded("other updates keep changing the same refs".into()));
+                }
+                UpdateOutcome::Unknown if self.repository.has_left_seat() => {
+                    let is_committed =
+                        Box::pin(repositories.claims.settle_claim(&claim, context.node_id)).await?;
+                    return if is_committed { Ok(()) } else { Err(Error::Moved) };
+                }
+                UpdateOutcome::Unknown => return Err(Error::from_unknown_update()),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns a request that can commit only as the transaction of the claim.
+    async fn build_transaction(
+        &self,
+        snapshot: GuardedSnapshot,
+        permit: &UpdatePermit<'_>,
+    ) -> (GuardedRequest, Claim) {
+        let context = &self.repository.repositories.context;
+        let mut commands = self.clone_commands();
+        commands.extend(permit.build_release_command());
+        let mut request = snapshot.build_request(commands);
+        request.update.attachment = self.stored_pack.attachment.clone();
+        // Concurrent updates can take the exported repository above the threshold, but not above `max_refs_size`.
+        request.update.max_import_size =
+            self.writer.is_import.then_some(context.config.limits.max_refs_size as usize);
+        let proposer = context.ballot_clock.get_proposer();
+        let id = TransactionId { proposer, counter: context.allocate_sequence().counter };
+        let build_transaction =
+            move || (Arc::new(request.update.build_transaction(id, snapshot.get_registers())), request);
+        let (transaction, mut request) = self.run_sized_task(build_transaction).await;
+        request.update.fixed_transaction = Some(transaction.clone());
+        (request, Claim { repository: self.repository.handle.id.clone(), transaction })
+    }
+
+    /// Asks the node that has proxied the update, if there is one, for the permission to propose `claim`.
+    async fn claim_transaction(&mut self, claim: &Claim) -> Result<()> {
+        let Some(write) = self.writer.proxied_write else { return Ok(()) };
+        let mut grant = self.repository.repositories.claims.claim_transaction(write, claim.clone());
+        if let Ok(result) = tokio::time::timeout(CLAIM_TURN_TIMEOUT, &mut grant).await {
+            return result;
+        }
+        self.turn = None;
+        grant.await
+    }
+}

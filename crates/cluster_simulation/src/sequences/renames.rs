@@ -1,0 +1,81 @@
+//! Renames between the name check of a request and its write.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use futures_util::future::join;
+use refquorum_replication::Message;
+
+use super::*;
+
+const NEW_NAME: &str = "simulation/renamed";
+const HORIZON_NAME: &str = "history-horizon";
+
+impl Simulation {
+    /// Loses the protocol messages from and to `name`, starting with the first that `is_trigger` selects. The result
+    /// is set at that message.
+    fn isolate_replicas_at(&self, name: &str, is_trigger: fn(&Message) -> bool) -> Arc<AtomicBool> {
+        let (node, is_triggered) = (NodeId::from_name(name), Arc::new(AtomicBool::new(false)));
+        let flag = is_triggered.clone();
+        *self.network.loss_filter.lock() = Some(Box::new(move |sender, receiver, message| {
+            flag.fetch_or(is_trigger(message), Ordering::Relaxed);
+            flag.load(Ordering::Relaxed) && [sender, receiver].contains(&node)
+        }));
+        is_triggered
+    }
+
+    /// Delays a purge under the old name at `is_trigger`, until a push under the new name is acknowledged.
+    async fn check_purge_across_rename(&self, is_trigger: fn(&Message) -> bool) -> Result<(), Violation> {
+        self.push_commit("east-1", REPOSITORY, true).await?;
+        let is_triggered = self.isolate_replicas_at("west-2", is_trigger);
+        let rename_repository = async |name: &str, new_name: &str| {
+            let request = Request::RenameRepository { new_name: new_name.into() };
+            assert!(self.send_request("east-1", name, request).await?.is_success());
+            Ok::<_, Violation>(())
+        };
+        let push_under_new_name = async {
+            let deadline = Instant::now() + STATE_TIMEOUT;
+            while !is_triggered.load(Ordering::Relaxed) {
+                assert!(Instant::now() < deadline, "the purge has not sent the expected message");
+                sleep(Duration::from_millis(1)).await;
+            }
+            rename_repository(REPOSITORY, NEW_NAME).await?;
+            let oid = self.push_commit("east-1", NEW_NAME, true).await?;
+            self.network.loss_filter.lock().take();
+            Ok::<_, Violation>(oid)
+        };
+        let purge =
+            self.send_call(self.get_machine("west-2"), Call::new(REPOSITORY, Request::CollectGarbage));
+        let oid = join(purge, push_under_new_name).await.1?;
+        sleep(REACTION_TIME).await;
+        for node in FOUNDER_NAMES {
+            let request = Request::ReadHistory { ref_name: REF_NAMES[0].into() };
+            let response = self.send_request(node, NEW_NAME, request).await?;
+            let has_push = matches!(&response, Response::Values(oids) if oids.contains(&oid));
+            assert!(has_push, "node={node}, oid={oid}, response={response:?}");
+        }
+        rename_repository(NEW_NAME, REPOSITORY).await
+    }
+}
+
+#[test]
+fn purge_whose_prepare_is_delayed_beyond_a_rename_keeps_the_later_history() {
+    run_sequence(&[], 1, async |simulation| {
+        let is_trigger = |message: &Message| match message {
+            Message::Prepare { names, .. } => names[0].as_str() == HORIZON_NAME,
+            _ => false,
+        };
+        simulation.check_purge_across_rename(is_trigger).await
+    });
+}
+
+#[test]
+fn purge_whose_accept_is_delayed_beyond_a_rename_keeps_the_later_history() {
+    run_sequence(&[], 1, async |simulation| {
+        let is_trigger = |message: &Message| match message {
+            Message::Accept { vote, .. } => vote.transaction.writes[0].name.as_str() == HORIZON_NAME,
+            _ => false,
+        };
+        simulation.check_purge_across_rename(is_trigger).await
+    });
+}
