@@ -1,6 +1,6 @@
 //! Three fresh clocks decide the expiry of a token.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use refquorum_config::TokenKeys;
 use serde_json::{Value, json};
@@ -49,7 +49,9 @@ fn three_nodes_with_correct_clocks_issue_accept_and_reject_tokens() {
     let [agent, expiring_agent] = [3600, 1].map(|ttl_seconds| {
         let request = json!({"repository": remote.name, "ttl_seconds": ttl_seconds});
         let issued = cluster.call_api(WEST_2, "POST", "tokens", &request).expect_json(201);
-        Remote { token: issued["token"].as_str().unwrap().into(), ..cluster.open_remote(&remote.name) }
+        let mut agent = cluster.open_remote(&remote.name);
+        agent.token = issued["token"].as_str().unwrap().into();
+        agent
     });
     wait_until_expired(&expiring_agent);
     agent.send_get(WEST_2, "").expect_status(200);
@@ -109,10 +111,8 @@ fn replica_checks_the_expiry_for_a_proxy_unless_the_upload_began_in_time() {
 fn starting_node_whose_clock_is_behind_accepts_no_expired_token() {
     let cluster = TestCluster::start_private(SMALL_CLUSTER);
     let remote = cluster.create_remote();
-    let agent = Remote {
-        token: sign_admin_token(&cluster, Duration::from_secs(1)),
-        ..cluster.open_remote(&remote.name)
-    };
+    let mut agent = cluster.open_remote(&remote.name);
+    agent.token = sign_admin_token(&cluster, Duration::from_secs(1));
     wait_until_expired(&agent);
     cluster.partition_nodes(&[WEST_1]).unwrap();
     let node = PreloadedNode::spawn_process(&cluster, WEST_1, 0);

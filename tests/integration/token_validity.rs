@@ -175,7 +175,17 @@ fn connect_east_only_to_west_1(cluster: &TestCluster) {
     expect_success(create_command(&dev_arguments).arg(cluster.get_directory()));
 }
 
-/// Waits until the cluster time of `node_name` is, or is not, beyond the expiry of the token of `agent`.
+/// Waits until the cluster time of `node_name` is, or is not, an hour ahead. It decides a request for the status.
+#[track_caller]
+fn wait_for_cluster_time(cluster: &TestCluster, node_name: &str, expected_status: u16) {
+    let keys = TokenKeys::load_file(&cluster.get_token_key_file()).unwrap();
+    let token = refquorum_server::sign_admin_token(&keys, Duration::from_hours(1));
+    wait_until(&format!("{node_name} answers with status {expected_status}"), || {
+        cluster.call_api_with_token(&token, node_name, "GET", "cluster", &Value::Null).status
+            == expected_status
+    });
+}
+
 #[track_caller]
 fn wait_for_status(agent: &Remote, node_name: &str, expected_status: u16) {
     wait_until(&format!("{node_name} answers with status {expected_status}"), || {
@@ -210,7 +220,10 @@ fn two_clocks_that_are_ahead_date_no_token_and_no_change_of_another_node() {
     let nodes = [EAST_1, EAST_2].map(|node_name| PreloadedNode::replace_process(&cluster, node_name));
     connect_east_only_to_west_1(&cluster);
     nodes.iter().for_each(|node| node.set_clock_offset(3 * 3600));
-    [EAST_1, EAST_2].iter().for_each(|node_name| wait_for_status(&agent, node_name, 401));
+    for node_name in [EAST_1, EAST_2] {
+        wait_for_cluster_time(&cluster, node_name, 401);
+        agent.send_get(node_name, "").expect_status(503);
+    }
     assert_correct_token_time(&agent);
 
     remote.create_commit(WEST_1, &build_file_commit(MAIN, Some(&oid), "2"));
@@ -240,18 +253,6 @@ fn returning_nodes_with_an_outdated_time_expire_no_token() {
     assert_correct_token_time(&agent);
 }
 
-/// Returns whether `node_name` dates a new token more than an hour in the future.
-fn is_token_time_ahead(remote: &Remote, node_name: &str) -> bool {
-    let (request, mut expires_at) = (json!({"repository": remote.name, "ttl_seconds": 1}), None);
-    wait_until("the node issues a token", || {
-        let response = remote.cluster.call_api(node_name, "POST", "tokens", &request);
-        expires_at =
-            (response.status != 503).then(|| response.expect_json(201)["expires_at"].as_u64().unwrap());
-        expires_at.is_some()
-    });
-    expires_at.unwrap() > UNIX_EPOCH.elapsed().unwrap().as_secs() + 3600
-}
-
 /// The eastern nodes cannot measure their corrected clocks until the partition ends. The clock of west-1 stays ahead.
 #[test]
 fn outdated_time_of_two_peers_dates_no_token_and_no_change() {
@@ -267,10 +268,10 @@ fn outdated_time_of_two_peers_dates_no_token_and_no_change() {
     [EAST_1, EAST_2, WEST_1].iter().for_each(|node_name| measure_and_collect(&collected_remote, node_name));
     cluster.partition_nodes(&[EAST_1, EAST_2]).unwrap();
     nodes[..2].iter().for_each(|node| node.set_clock_offset(0));
-    [WEST_2, FAR_1].iter().for_each(|node_name| wait_for_status(&agent, node_name, 200));
+    [WEST_2, FAR_1].iter().for_each(|node_name| wait_for_cluster_time(&cluster, node_name, 200));
     // A node keeps the times of its peers for two measurements.
     (0..2).for_each(|_| measure_and_collect(&collected_remote, WEST_1));
-    wait_for_status(&agent, WEST_1, 200);
+    wait_for_cluster_time(&cluster, WEST_1, 200);
     cluster.heal_partition().unwrap();
     assert_correct_token_time(&agent);
 
@@ -294,6 +295,8 @@ fn two_of_four_clocks_expire_no_token() {
         let response = agent.send_get(EAST_1, "");
         response.status == 503 && response.text.contains("too few clocks")
     });
+    agent.send_get(WEST_1, "").expect_status(503);
+    nodes[0].set_clock_offset(0);
     agent.wait_for_refs(WEST_1);
 }
 

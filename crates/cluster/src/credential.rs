@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use refquorum_config::{KeyFingerprint, TokenKey, TokenKeys};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, NodeContext, Result};
+use crate::{Error, ExpiryRule, NodeContext, Result};
 
 /// The verified token of a client, or the authority of a node itself. Every write takes one, and checks it again
 /// before each proposal. It holds no secret, and only a peer may supply a serialized one.
@@ -18,8 +18,7 @@ struct VerifiedToken {
     id: [u8; 16],
     expiry_unix_milliseconds: u64,
     key: KeyFingerprint,
-    /// See [`Credential::skip_expiry_checks`].
-    checks_expiry: bool,
+    expiry_rule: ExpiryRule,
 }
 
 /// Identifies a token in the revocation list.
@@ -33,7 +32,12 @@ pub(crate) struct RevocationKey {
 impl Credential {
     /// Returns the credential of a token whose signature the caller has verified with `key`.
     pub fn from_token(id: u128, expiry_unix_milliseconds: u64, key: KeyFingerprint) -> Self {
-        Self(Some(VerifiedToken { id: id.to_be_bytes(), expiry_unix_milliseconds, key, checks_expiry: true }))
+        Self(Some(VerifiedToken {
+            id: id.to_be_bytes(),
+            expiry_unix_milliseconds,
+            key,
+            expiry_rule: ExpiryRule::Estimate,
+        }))
     }
 
     /// Returns the credential of a write that no client has requested, which passes every check.
@@ -46,26 +50,38 @@ impl Credential {
     /// A revocation or the removal of the key still ends it.
     #[must_use]
     pub fn skip_expiry_checks(self) -> Self {
-        Self(self.0.map(|token| VerifiedToken { checks_expiry: false, ..token }))
+        self.with_expiry_rule(ExpiryRule::Unchecked)
+    }
+
+    #[must_use]
+    pub fn with_expiry_rule(self, expiry_rule: ExpiryRule) -> Self {
+        Self(self.0.map(|token| VerifiedToken { expiry_rule, ..token }))
+    }
+
+    pub fn get_expiry_rule(&self) -> ExpiryRule {
+        self.0.map_or(ExpiryRule::Unchecked, |token| token.expiry_rule)
+    }
+
+    pub fn needs_fresh_clocks(&self) -> bool {
+        matches!(self.get_expiry_rule(), ExpiryRule::FreshClocks { .. })
     }
 
     pub(crate) fn get_revocation_key(&self) -> Option<RevocationKey> {
-        self.0.as_ref().map(|token| RevocationKey {
-            id: u128::from_be_bytes(token.id),
-            expires_at: token.expiry_unix_milliseconds.div_ceil(1000),
-        })
-    }
-
-    fn get_checked_expiry_time(&self) -> Option<SystemTime> {
-        let token = self.0.as_ref().filter(|token| token.checks_expiry)?;
-        Some(SystemTime::UNIX_EPOCH + Duration::from_millis(token.expiry_unix_milliseconds))
+        self.0.as_ref().map(VerifiedToken::get_revocation_key)
     }
 }
 
-fn build_unconfirmed_expiry_error() -> Error {
-    let cause =
-        "the token has expired by the clock of this node or of two peers, but too few clocks confirm that";
-    Error::NoQuorum(cause.into())
+impl VerifiedToken {
+    fn get_revocation_key(&self) -> RevocationKey {
+        RevocationKey {
+            id: u128::from_be_bytes(self.id),
+            expires_at: self.expiry_unix_milliseconds.div_ceil(1000),
+        }
+    }
+
+    fn get_expiry_time(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_millis(self.expiry_unix_milliseconds)
+    }
 }
 
 impl NodeContext {
@@ -79,28 +95,34 @@ impl NodeContext {
     /// current.
     pub fn check_credential(&self, credential: Credential) -> Result<()> {
         let Some(token) = &credential.0 else { return Ok(()) };
-        self.check_key(token.key)?;
-        let expiry = credential.get_checked_expiry_time().map(|time| (time, self.get_token_time_range()));
-        if expiry.as_ref().is_some_and(|(expiry_time, time_range)| expiry_time <= time_range.start()) {
-            return Err(Error::InvalidToken("the token has expired".into()));
-        }
-        if credential.get_revocation_key().is_some_and(|key| self.is_token_revoked(key.id, key.expires_at)) {
-            return Err(Error::RevokedToken);
-        }
-        if expiry.is_some_and(|(expiry_time, time_range)| expiry_time <= *time_range.end()) {
-            return Err(build_unconfirmed_expiry_error());
-        }
-        Ok(())
+        self.complete_check(token, self.check_expiry(token.expiry_rule, token.get_expiry_time()))
     }
 
-    /// Like [`Self::check_credential`], but first measures the clocks if the token may have expired during a
-    /// suspension of this node.
+    /// Like [`Self::check_credential`], but asks other clocks if the token seems to have expired.
     pub async fn check_arriving_credential(self: &Arc<Self>, credential: Credential) -> Result<()> {
-        let is_unconfirmed =
-            credential.get_checked_expiry_time().is_some_and(|time| self.may_have_skipped_time(time))
-                && Box::pin(self.require_new_measurement()).await.is_err();
-        self.check_credential(credential)?;
-        if is_unconfirmed { Err(build_unconfirmed_expiry_error()) } else { Ok(()) }
+        let Some(token) = &credential.0 else { return Ok(()) };
+        self.complete_check(
+            token,
+            self.check_arriving_expiry(token.expiry_rule, token.get_expiry_time()).await,
+        )
+    }
+
+    /// Like [`Self::check_credential`], but proves that the token has not expired. See [`Self::confirm_expiry`].
+    pub async fn confirm_credential(self: &Arc<Self>, credential: Credential) -> Result<()> {
+        let Some(token) = &credential.0 else { return Ok(()) };
+        self.complete_check(token, self.confirm_expiry(token.expiry_rule, token.get_expiry_time()).await)
+    }
+
+    /// A revocation takes precedence over an undecided `expiry_result`.
+    fn complete_check(&self, token: &VerifiedToken, expiry_result: Result<()>) -> Result<()> {
+        self.check_key(token.key)?;
+        let RevocationKey { id, expires_at } = token.get_revocation_key();
+        match expiry_result {
+            Ok(()) | Err(Error::NoQuorum(_)) if self.is_token_revoked(id, expires_at) => {
+                Err(Error::RevokedToken)
+            }
+            result => result,
+        }
     }
 
     fn check_key(&self, key: KeyFingerprint) -> Result<()> {

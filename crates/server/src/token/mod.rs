@@ -1,6 +1,7 @@
 //! Signed access tokens: `rq1.KEY_ID.CLAIMS.MAC`, with postcard claims and HMAC-SHA-256 in base64url.
 
 mod claims;
+mod expiry;
 mod scope;
 
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use aws_lc_rs::{digest, hmac};
 use base64::Engine;
 use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD};
 pub(crate) use claims::{Claims, Grant, find_expiry_time, get_unix_milliseconds};
+pub(crate) use expiry::{CONFIRM_EXPIRY_HEADER, ProxiedResponse, select_expiry_rule};
 use http::{HeaderValue, StatusCode};
 use parking_lot::RwLock;
 use quick_cache::Weighter;
