@@ -2,7 +2,7 @@
 //! earlier.
 
 use refquorum_config::SIGNATURE_HEADER;
-use refquorum_types::RepositoryName;
+use refquorum_types::{ClusterVersion, RepositoryName};
 
 use crate::call::{Call, parse_repository_name};
 use crate::error::{Error, Result};
@@ -45,9 +45,15 @@ impl Call<'_> {
         }
     }
 
-    /// Asks a majority of the group of `name`, or without a name, of the system group, whether the token is revoked.
+    /// Asks a majority of the group of `name`, or without a name, of the system group, whether the token is revoked,
+    /// and confirms that it has not expired.
     pub async fn confirm_token(&self, name: Option<&RepositoryName>) -> Result<()> {
-        self.server.cluster.repositories.check_revocation(self.credential, name).await?;
-        self.check_token()
+        let context = &self.server.cluster.context;
+        let credential = match context.has_version(ClusterVersion::V7) {
+            true => self.credential.with_expiry_rule(context.require_fresh_clocks()),
+            false => self.credential,
+        };
+        self.server.cluster.repositories.check_revocation(credential, name).await?;
+        Ok(context.confirm_credential(credential).await?)
     }
 }

@@ -90,14 +90,14 @@ impl Call<'_> {
     pub async fn open_repository(&self, name: &RepositoryName) -> Result<Repository> {
         let repository = self.open_cached_repository(name).await?;
         repository.confirm_root().await?;
-        self.check_token().map(|()| repository)
+        self.confirm_expiry().await.map(|()| repository)
     }
 
     /// Like [`Self::open_repository`], but a called replica that is behind does not pass the request to another one.
     pub async fn open_called_replica(&self, name: &RepositoryName) -> Result<Repository> {
         let repository = self.open_cached_repository(name).await?;
         repository.confirm_local_root().await?;
-        self.check_token().map(|()| repository)
+        self.confirm_expiry().await.map(|()| repository)
     }
 
     /// Opens the local replica that this node last knew under `name`, if the token is for it. Reads and updates

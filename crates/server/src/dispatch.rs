@@ -25,6 +25,7 @@ use crate::route::{
     find_parameter,
 };
 use crate::smart_http::{advertisement, fetch, get_protocol_version, push};
+use crate::token::select_expiry_rule;
 
 pub(crate) const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-request-id");
 /// Names the node in its response to `/servingz`. `deploy/nginx.conf` routes by it.
@@ -96,9 +97,8 @@ async fn serve_route(
     }
     admit_request(server, route, origin)?;
     let claims = server.tokens.verify_header(head.headers.get(AUTHORIZATION))?;
-    // Only the node that the client called checks the expiry, so that it can proxy an upload that began in time.
-    let credential = claims.build_credential();
-    let credential = if hop_count == 0 { credential } else { credential.skip_expiry_checks() };
+    let expiry_rule = select_expiry_rule(&server.cluster.context, route, &claims, &head.headers, hop_count);
+    let credential = claims.build_credential().with_expiry_rule(expiry_rule);
     server.cluster.context.check_arriving_credential(credential).await?;
     let (spec, name) =
         (route.get_spec(), route.get_repository_name().map(parse_repository_name).transpose()?);
@@ -158,7 +158,7 @@ async fn serve_route(
         // A write that may have had an effect keeps its outcome.
         result if route.is_write() && !result.as_ref().is_err_and(Error::is_rejection) => result,
         // The barrier of the request has made the revocation list current. An error may reveal something too.
-        result => call.check_arriving_token().await.and(result),
+        result => call.check_token_for_result(route, &result).await.and(result),
     }
 }
 

@@ -26,6 +26,7 @@ use crate::node::Server;
 use crate::response::Response;
 use crate::route::{RepositoryRoute, Route, find_parameter};
 use crate::smart_http::GIT_PROTOCOL_HEADER;
+use crate::token::{CONFIRM_EXPIRY_HEADER, ProxiedResponse};
 
 /// Marks the refusal of a node that is shutting down, which another replica would not repeat.
 const SHUTDOWN_HEADER: HeaderName = HeaderName::from_static("refquorum-shutdown");
@@ -185,6 +186,9 @@ pub(crate) async fn forward_call(
             }
         }
         request.headers_mut().insert(REQUEST_ID_HEADER, call.request_id.to_header_value());
+        if call.credential.needs_fresh_clocks() {
+            request.headers_mut().insert(CONFIRM_EXPIRY_HEADER, HeaderValue::from_static("1"));
+        }
         if let Some(write) = call.head.extensions.get::<ProxiedWrite>() {
             request.extensions_mut().insert(*write);
         }
@@ -202,6 +206,7 @@ pub(crate) async fn forward_call(
                 for name in [CONNECTION, TRANSFER_ENCODING, DATE] {
                     response.headers_mut().remove(name);
                 }
+                response.extensions_mut().insert(ProxiedResponse);
                 return Ok(Forwarded::Response(response));
             }
             Ok(committed) => return Ok(committed),

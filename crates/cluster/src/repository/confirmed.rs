@@ -131,6 +131,7 @@ impl ConfirmedRepository {
 
     /// Returns once this node's revocation list is current, and fails if the credential is invalid.
     async fn check_credential(&self) -> Result<()> {
+        self.repositories.context.confirm_credential(self.credential).await?;
         match self.repositories.replicas.confirm_revocations(&self.handle).await {
             Ok(()) => self.repositories.context.check_credential(self.credential),
             Err(ReadError::NotVoter) => Err(Error::Moved),

@@ -158,7 +158,7 @@ pub(crate) async fn create_commit(call: &Call<'_>, repository: &Repository) -> R
         Err(error) => match digest.map(|digest| repository.find_local_receipt(&name, digest)).transpose()? {
             Some(Some(receipt)) => {
                 repository.read_refs([]).await?;
-                call.check_token()?;
+                call.confirm_expiry().await?;
                 (StatusCode::OK, receipt.oid, receipt.tree)
             }
             _ => return Err(error),
@@ -188,7 +188,7 @@ async fn apply_request(
                 let error = explain_missing_parent(repository, name, old_oid, oid).await?;
                 let Some(digest) = digest else { return Err(error) };
                 let receipt = repository.find_any_receipt(name, digest).await?.ok_or(error)?;
-                return call.check_token().map(|()| (StatusCode::OK, receipt.oid, receipt.tree));
+                return call.confirm_expiry().await.map(|()| (StatusCode::OK, receipt.oid, receipt.tree));
             }
         },
         None => None,
@@ -209,7 +209,7 @@ async fn apply_request(
     };
     match repository.update_ref_once(&call.build_writer(), &update, commit, digest).await? {
         Ok(None) => Ok((StatusCode::CREATED, oid, tree)),
-        Ok(Some(earlier_oid)) => call.check_token().map(|()| (StatusCode::OK, earlier_oid, tree)),
+        Ok(Some(earlier_oid)) => call.confirm_expiry().await.map(|()| (StatusCode::OK, earlier_oid, tree)),
         Err(error) => Err(Error::from_ref_error(name, &error)),
     }
 }

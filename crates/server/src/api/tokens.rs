@@ -68,8 +68,9 @@ pub(crate) async fn issue_token(call: &Call<'_>) -> Result<Response> {
     let repository = call.open_repository(&name).await?;
     let key = Some(repository.get_token_key());
     let grant = Grant::Repository { name, key, write_scope: WriteScope::new(patterns) };
-    let now = call.server.cluster.context.measure_token_time().await;
-    let mut claims = Claims::new(grant, Duration::from_secs(ttl_seconds), now);
+    let ttl = Duration::from_secs(ttl_seconds);
+    let now = call.server.cluster.context.measure_token_time(call.credential.get_expiry_rule(), ttl).await?;
+    let mut claims = Claims::new(grant, ttl, now);
     claims.base_oid =
         parse_oid_field(repository.get_object_format(), "base_oid", request.base_oid.as_deref())?;
     let token = IssuedToken {

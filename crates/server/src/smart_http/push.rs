@@ -90,14 +90,14 @@ pub(crate) async fn serve_push(
         disable_keep_alive(&mut response);
         return Ok(response);
     }
-    let upload = match call
+    let (upload, credential) = match call
         .check_arriving_token()
         .await
         .and(open_result)
         .and_then(|()| check_command_count(call, &section.request))
     {
-        Ok(()) => section.read_pack(call.server, body).await,
-        Err(error) => Err(error),
+        Ok(()) => call.receive_upload(section.read_pack(call.server, body)).await,
+        Err(error) => (Err(error), call.credential),
     };
     let upload = match upload {
         Ok(upload) => upload,
@@ -109,13 +109,13 @@ pub(crate) async fn serve_push(
         }
     };
     let Origin::Client(connection) = origin else {
+        let call = &Call { credential, body: Bytes::new(), ..*call };
         return Ok(build_ok_response(RESULT_TYPE, complete_push(call, name, &section, upload).await));
     };
 
     let sends_keepalives = section.request.capabilities.side_band;
     let (server, head, claims) = (call.server.clone(), call.head.clone(), call.claims.clone());
     let (name, request_id, received_at) = (name.clone(), call.request_id, call.received_at);
-    let credential = call.credential.skip_expiry_checks();
     let report = async move {
         let call = Call {
             server: &server,
