@@ -3,7 +3,31 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use refquorum_config::NodeConfig;
+use refquorum_config::units::GIB;
+use refquorum_git::MemoryBudget;
+
 use crate::error::{Error, Result};
+
+pub(crate) struct Budgets {
+    pub request_memory: Arc<MemoryBudget>,
+    pub spool_files: Arc<ByteBudget>,
+    /// Each upload in a file holds a clone.
+    pub spooled_uploads: Arc<()>,
+    pub response_cache: Arc<ByteBudget>,
+}
+
+impl Budgets {
+    pub fn new(config: &NodeConfig, request_memory: Arc<MemoryBudget>) -> Self {
+        let max_pack_size = config.limits.max_pack_size;
+        Self {
+            request_memory,
+            spool_files: ByteBudget::new("uploads in progress", max_pack_size.saturating_mul(4).max(4 * GIB)),
+            spooled_uploads: Arc::default(),
+            response_cache: ByteBudget::new("cached advertisements", config.cache.response_size),
+        }
+    }
+}
 
 pub(crate) struct ByteBudget {
     /// Names the bytes in the error message.

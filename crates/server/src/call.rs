@@ -16,10 +16,14 @@ use serde::de::DeserializeOwned;
 
 use crate::connection::ConnectionState;
 use crate::error::{Error, Result};
-use crate::node::Server;
 use crate::route::find_parameter;
+use crate::state::Server;
 use crate::token::{Claims, redact_tokens};
 
+pub(crate) const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-request-id");
+pub(crate) const GIT_PROTOCOL_HEADER: HeaderName = HeaderName::from_static("git-protocol");
+/// Bounds the attempts of a request whose repository keeps being renamed or deleted.
+pub(crate) const MAX_ATTEMPT_COUNT: usize = 3;
 /// The milliseconds for which a proxied long poll has already waited.
 pub(crate) const WAITED_TIME_HEADER: HeaderName = HeaderName::from_static("refquorum-waited-milliseconds");
 

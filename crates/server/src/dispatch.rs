@@ -14,23 +14,22 @@ use refquorum_types::RepositoryName;
 
 use crate::api::{audit, cluster, commits, contents, divergences, openapi, refs, repositories, tokens};
 use crate::body::RequestBody;
-use crate::call::{Call, Origin, RequestId, confirm_answer, parse_repository_name};
+use crate::call::{
+    Call, MAX_ATTEMPT_COUNT, Origin, REQUEST_ID_HEADER, RequestId, confirm_answer, parse_repository_name,
+};
 use crate::error::{Error, Result};
-use crate::node::Server;
-use crate::proxy::{forward_route, is_long_poll};
 use crate::read_batch::ReadBatch;
 use crate::response::{Response, TEXT_TYPE, build_error_response, build_ok_response, disable_keep_alive};
 use crate::route::{
     API_PREFIX, Access, AdminRoute, AdminScope, BodyUse, PublicRoute, RepositoryRoute, Route, RouteClass,
     find_parameter,
 };
+use crate::route_proxy::{forward_route, is_long_poll};
 use crate::smart_http::{advertisement, fetch, get_protocol_version, push};
+use crate::state::Server;
 
-pub(crate) const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-request-id");
 /// Names the node in its response to `/servingz`. `deploy/nginx.conf` routes by it.
 const NODE_HEADER: HeaderName = HeaderName::from_static("refquorum-node");
-/// Bounds the attempts of a request whose repository keeps being renamed or deleted.
-pub(crate) const MAX_ATTEMPT_COUNT: usize = 3;
 /// An attempt can also fail without any wait, while the seat of this node moves.
 const LONG_POLL_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// How long a failed request may take to send the rest of its body before its connection is closed.

@@ -12,7 +12,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use refquorum_cluster::Cluster;
 
-use crate::node::Budgets;
+use crate::budget::Budgets;
 use crate::response::{Response, build_ok_response};
 use crate::route::RouteClass;
 

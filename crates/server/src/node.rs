@@ -1,104 +1,28 @@
 //! Starts a node, reloads its keys on SIGHUP, and stops it on SIGTERM or SIGINT.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::RwLock;
 use refquorum_cluster::Cluster;
-use refquorum_config::units::GIB;
-use refquorum_config::{Limits, NodeConfig, TokenKeys};
-use refquorum_git::MemoryBudget;
+use refquorum_config::{NodeConfig, TokenKeys};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::watch;
-use tokio_rustls::TlsAcceptor;
 
-use crate::NodeError;
 use crate::blocking::BlockingTasks;
-use crate::budget::ByteBudget;
+use crate::budget::Budgets;
 use crate::connection::{ConnectionTable, Executors, accept_connections, bind_listener};
+use crate::error::NodeError;
 use crate::hot_repositories::HotRepositories;
 use crate::metrics::Metrics;
-use crate::proxy::PeerRequestHandler;
+use crate::peer_requests::PeerRequestHandler;
+use crate::state::{Server, Shutdown};
 use crate::tls::load_acceptor;
 use crate::token::TokenAuthority;
 
 /// How long requests in progress may take after SIGTERM or SIGINT.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// The state that all requests share.
-pub(crate) struct Server {
-    pub cluster: Arc<Cluster>,
-    pub tokens: TokenAuthority,
-    pub tls_acceptor: Option<RwLock<TlsAcceptor>>,
-    pub connections: Arc<ConnectionTable>,
-    pub executors: Executors,
-    pub hot_repositories: HotRepositories,
-    pub budgets: Budgets,
-    pub blocking_tasks: BlockingTasks,
-    pub metrics: Metrics,
-    pub shutdown: Shutdown,
-}
-
-pub(crate) struct Budgets {
-    pub request_memory: Arc<MemoryBudget>,
-    pub spool_files: Arc<ByteBudget>,
-    /// Each upload in a file holds a clone.
-    pub spooled_uploads: Arc<()>,
-    pub response_cache: Arc<ByteBudget>,
-}
-
-impl Budgets {
-    fn new(config: &NodeConfig, request_memory: Arc<MemoryBudget>) -> Self {
-        let max_pack_size = config.limits.max_pack_size;
-        Self {
-            request_memory,
-            spool_files: ByteBudget::new("uploads in progress", max_pack_size.saturating_mul(4).max(4 * GIB)),
-            spooled_uploads: Arc::default(),
-            response_cache: ByteBudget::new("cached advertisements", config.cache.response_size),
-        }
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct Shutdown {
-    has_started: AtomicBool,
-    sender: watch::Sender<bool>,
-}
-
-/// Delays the exit of the node until it is dropped.
-pub(crate) struct ShutdownGuard(watch::Receiver<bool>);
-
-impl Shutdown {
-    pub fn has_started(&self) -> bool {
-        self.has_started.load(Ordering::SeqCst)
-    }
-
-    /// Returns `None` once the shutdown has started.
-    pub fn create_guard(&self) -> Option<ShutdownGuard> {
-        Some(ShutdownGuard(self.sender.subscribe())).filter(|_| !self.has_started())
-    }
-
-    /// Starts the shutdown and waits until every guard is dropped.
-    async fn drain_requests(&self, connections: &ConnectionTable) {
-        self.has_started.store(true, Ordering::SeqCst);
-        self.sender.send_replace(true);
-        connections.close_all_connections();
-        self.sender.closed().await;
-    }
-}
-
-impl ShutdownGuard {
-    pub async fn wait_for_shutdown(&mut self) {
-        self.0.wait_for(|has_started| *has_started).await.ok();
-    }
-}
-
 impl Server {
-    pub fn get_limits(&self) -> &Limits {
-        &self.cluster.context.config.limits
-    }
-
     /// A file that fails to load leaves its previous content in use.
     fn reload_files(&self) {
         let config = &self.cluster.context.config;

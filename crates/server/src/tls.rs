@@ -10,7 +10,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::TlsAcceptor;
 
-use crate::NodeError;
+use crate::error::NodeError;
 
 fn build_error(path: &Path, reason: impl Display) -> NodeError {
     NodeError::Tls { path: path.into(), reason: reason.to_string() }

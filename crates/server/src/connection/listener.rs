@@ -27,8 +27,8 @@ use super::movable_socket::MovableSocket;
 use super::table::Registration;
 use crate::call::Origin;
 use crate::dispatch::handle_request;
-use crate::node::Server;
 use crate::response::Response;
+use crate::state::Server;
 
 const LISTEN_BACKLOG: u32 = 4096;
 /// Limits the request line with the headers, and each buffer of a connection.

@@ -9,7 +9,7 @@ use super::chunks::{ChunkedListing, ListingKey};
 use super::segments::Segment;
 use crate::budget::Reservation;
 use crate::error::Result;
-use crate::node::Server;
+use crate::state::Server;
 
 const MAX_LISTING_COUNT: usize = 16;
 /// A chunk takes about 80 µs to encode. A larger update runs on a blocking thread.

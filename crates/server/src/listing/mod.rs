@@ -5,24 +5,32 @@
 
 mod cache;
 mod chunks;
+mod have_cache;
 mod segments;
 
 use std::io::Write;
 
-pub(crate) use cache::ListingCache;
+pub(crate) use have_cache::HaveCache;
 use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
 use http::{HeaderMap, HeaderValue, StatusCode};
 use refquorum_cluster::{RefSnapshot, Repository};
 use refquorum_git::{Reservation, ShortagePolicy, receive_pack, upload_pack};
 use refquorum_types::RefTarget;
+pub(crate) use segments::{EMPTY_BLOCK, GZIP_HEADER, store_body};
 
+use self::cache::ListingCache;
 use self::chunks::ListingKey;
 use self::segments::{Encoding, Segment, join_segments};
 use crate::call::Call;
 use crate::error::Result;
 use crate::response::{Response, build_ok_response, build_response};
-use crate::smart_http::RepositoryCache;
-pub(crate) use segments::{EMPTY_BLOCK, GZIP_HEADER, store_body};
+
+/// What the server keeps for a loaded repository.
+#[derive(Default)]
+pub(crate) struct RepositoryCache {
+    listings: ListingCache,
+    pub haves: HaveCache,
+}
 
 /// A prefix with more refs is served from the cache.
 const MAX_UNCACHED_REF_COUNT: usize = 256;

@@ -21,9 +21,9 @@ use super::{FetchRefs, get_protocol_version};
 use crate::call::{Call, RequestId};
 use crate::error::{Error, Result};
 use crate::listing::{LineFormat, ListingWriter};
-use crate::node::Server;
 use crate::read_batch::ReadBatch;
 use crate::response::{Response, build_ok_response, build_response};
+use crate::state::Server;
 
 pub(super) const RESULT_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-upload-pack-result");
 /// A request that names more refs and prefixes reads all refs.

@@ -7,22 +7,11 @@ mod keepalive;
 pub(crate) mod push;
 mod upload;
 
-use http::HeaderName;
 use refquorum_cluster::{RefSnapshot, Repository};
 use refquorum_git::upload_pack::{self, ProtocolVersion};
 use refquorum_types::RefTarget;
 
-use crate::call::Call;
-use crate::listing::ListingCache;
-
-pub(crate) const GIT_PROTOCOL_HEADER: HeaderName = HeaderName::from_static("git-protocol");
-
-/// What the server keeps for a loaded repository.
-#[derive(Default)]
-pub(crate) struct RepositoryCache {
-    pub listings: ListingCache,
-    haves: haves::HaveCache,
-}
+use crate::call::{Call, GIT_PROTOCOL_HEADER};
 
 pub(crate) fn get_protocol_version(call: &Call<'_>) -> ProtocolVersion {
     ProtocolVersion::from_header(call.head.headers.get(GIT_PROTOCOL_HEADER).map(|value| value.as_bytes()))

@@ -15,7 +15,7 @@ use rustix::process::{Resource, getrlimit};
 use crate::body::{Buffer, RequestBody};
 use crate::budget::Reservation;
 use crate::error::{Error, Result};
-use crate::node::Server;
+use crate::state::Server;
 
 /// The length prefix, `shallow ` and a SHA-256 oid. Every command is longer.
 const FORMAT_DETECTION_LENGTH: usize = 76;

@@ -1,0 +1,96 @@
+//! What the proxying of a request does for particular routes: ref reads, long polls and settled writes.
+
+use std::time::Duration;
+
+use http::{Request, StatusCode};
+use refquorum_cluster::{Error as ClusterError, Forwarded, ProxyLimit, UnclaimedWrite};
+use refquorum_transport::ShortRequest;
+use refquorum_transport::body::create_full_body;
+use refquorum_types::NodeId;
+
+use crate::api::commits::describe_settled_commit;
+use crate::api::refs::{MAX_WAIT_SECONDS, build_transaction_response};
+use crate::call::{Call, WAITED_TIME_HEADER};
+use crate::error::Result;
+use crate::proxy::forward_call;
+use crate::response::Response;
+use crate::route::{RepositoryRoute, Route, find_parameter};
+
+/// Long polls, each of which counts for minutes, leave the rest of the node's limit on proxied requests to the others.
+static LONG_POLL_LIMIT: ProxyLimit = ProxyLimit::new(3072, "long polls");
+
+/// Returns whether the request only reads refs, and does not wait for a change.
+fn is_ref_read(call: &Call<'_>, route: Route<'_>) -> bool {
+    let Route::Repository(_, route) = route else { return false };
+    match route {
+        RepositoryRoute::FetchDiscovery | RepositoryRoute::PushDiscovery | RepositoryRoute::ListRefs => true,
+        RepositoryRoute::ReadRef { .. } => find_parameter(call.head.uri.query(), "wait_seconds").is_none(),
+        RepositoryRoute::UploadPack => {
+            call.body.get(4..).is_some_and(|line| line.starts_with(b"command=ls-refs"))
+        }
+        _ => false,
+    }
+}
+
+pub(crate) fn is_long_poll(call: &Call<'_>, route: Route<'_>) -> bool {
+    matches!(route, Route::Repository(_, RepositoryRoute::ReadRef { .. })) && !is_ref_read(call, route)
+}
+
+/// A shutdown of this node ends the wait, as it does on a replica.
+async fn forward_long_poll(call: &Call<'_>, nodes: &[NodeId]) -> Result<Response> {
+    let _permit = LONG_POLL_LIMIT.take_permit()?;
+    if let Some(mut guard) = call.server.shutdown.create_guard() {
+        tokio::select! {
+            result = poll_replicas(call, nodes, Duration::ZERO) => return result,
+            () = guard.wait_for_shutdown() => {}
+        }
+    }
+    poll_replicas(call, nodes, Duration::from_secs(MAX_WAIT_SECONDS)).await
+}
+
+/// Continues the wait, less `skipped_time`, on the next node after a refusal by a replica that has lost its majority.
+async fn poll_replicas(call: &Call<'_>, mut nodes: &[NodeId], skipped_time: Duration) -> Result<Response> {
+    loop {
+        let mut attempt_count = 0;
+        let create_request = || {
+            attempt_count += 1;
+            let mut request = Request::new(create_full_body(call.body.clone()));
+            let milliseconds = (call.get_waited_time() + skipped_time).as_millis() as u64;
+            request.headers_mut().insert(WAITED_TIME_HEADER, milliseconds.into());
+            Ok(request)
+        };
+        let Forwarded::Response(response) = forward_call(call, nodes, false, create_request).await? else {
+            unreachable!("only a write commits")
+        };
+        nodes = &nodes[attempt_count..];
+        if response.status() != StatusCode::SERVICE_UNAVAILABLE || nodes.is_empty() {
+            return Ok(response);
+        }
+    }
+}
+
+/// Proxies any request other than a push.
+pub(crate) async fn forward_route(call: &Call<'_>, nodes: &[NodeId], route: Route<'_>) -> Result<Response> {
+    if is_long_poll(call, route) {
+        return forward_long_poll(call, nodes).await;
+    }
+    let create_request = || {
+        let mut request = Request::new(create_full_body(call.body.clone()));
+        if is_ref_read(call, route) {
+            request.extensions_mut().insert(ShortRequest);
+        } else if matches!(route, Route::Admin(_)) && route.is_write() {
+            request.extensions_mut().insert(UnclaimedWrite);
+        }
+        Ok(request)
+    };
+    match (forward_call(call, nodes, route.is_write(), create_request).await?, route) {
+        (Forwarded::Response(response), _) => Ok(response),
+        (Forwarded::Committed(names), Route::Repository(_, RepositoryRoute::UpdateRefs)) => {
+            Ok(build_transaction_response(names.len()))
+        }
+        (Forwarded::Committed(writes), _) => match writes[..] {
+            [(_, Some(oid))] => Box::pin(describe_settled_commit(call, nodes, oid)).await,
+            _ => Err(ClusterError::OutcomeUnknown("the replica stopped before it answered".into()).into()),
+        },
+    }
+}
