@@ -26,6 +26,8 @@ impl Simulation {
 
     /// Delays a purge under the old name at `is_trigger`, until a push under the new name is acknowledged.
     async fn check_purge_across_rename(&self, is_trigger: fn(&Message) -> bool) -> Result<(), Violation> {
+        // The checker does not follow refs across a rename, so only the assertions below apply.
+        self.record_losses(&self.machines, true);
         self.push_commit("east-1", REPOSITORY, true).await?;
         let is_triggered = self.isolate_replicas_at("west-2", is_trigger);
         let rename_repository = async |name: &str, new_name: &str| {

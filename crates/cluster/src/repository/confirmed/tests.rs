@@ -35,7 +35,7 @@ async fn proposes_no_later_step_of_a_request_after_the_revocation() {
     nodes[1].revoke_credential(credential).await;
     let results = [
         repository.confirm_write(credential).await.map(drop),
-        TestNode::collect_garbage(&repository, Some(Duration::ZERO)).await.map(drop),
+        repository.collect_garbage(Some(Duration::ZERO)).await.map(drop),
         cluster.repositories.delete_repository(credential, repository.get_name()).await,
         cluster.membership.change_node(credential, "e", NodeCommand::Replace).await.map(drop),
     ];

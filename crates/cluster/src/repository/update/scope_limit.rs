@@ -101,15 +101,13 @@ impl ConfirmedRepository {
     async fn delete_expired_receipts(&self, prefixes: &[Arc<str>]) -> Result<bool> {
         let (snapshot, prefixes) = (self.take_snapshot()?, prefixes.to_vec());
         let now = self.repositories.context.get_confirmed_time();
-        let build_request = move || {
-            list_expiry_commands(snapshot.get_registers(), &prefixes, now)
-                .map(|commands| snapshot.build_request(commands))
-        };
-        let request = self.repositories.context.run_blocking(build_request).await?;
-        if request.update.commands.is_empty() {
+        let registers = snapshot.get_registers().clone();
+        let list_commands = move || list_expiry_commands(&registers, &prefixes, now);
+        let commands = self.repositories.context.run_blocking(list_commands).await?;
+        if commands.is_empty() {
             return Ok(false);
         }
-        match self.propose_internal_update(request).await {
+        match self.propose_internal_update(snapshot.build_request(commands)).await {
             UpdateOutcome::Committed | UpdateOutcome::Rejected(_) => Ok(true),
             _ => Err(self.build_refusal()),
         }
