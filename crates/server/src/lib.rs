@@ -16,14 +16,18 @@ mod hot_repositories;
 mod listing;
 mod metrics;
 mod node;
+mod peer_requests;
 mod proxy;
 mod read_batch;
 mod response;
 mod route;
+mod route_proxy;
 mod smart_http;
+mod state;
 mod task_queue;
 mod tls;
 mod token;
+mod token_expiry;
 
 pub use error::NodeError;
 pub use node::run_node;

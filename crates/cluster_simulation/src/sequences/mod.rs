@@ -8,6 +8,7 @@ mod purges;
 mod recovery;
 mod renames;
 mod seats;
+mod tokens;
 
 use std::rc::Rc;
 use std::time::Duration;

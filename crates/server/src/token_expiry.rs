@@ -2,26 +2,21 @@
 
 use std::time::Duration;
 
-use http::{HeaderMap, HeaderName};
+use http::HeaderMap;
 use refquorum_cluster::{Credential, ExpiryRule, NodeContext};
 use refquorum_git::upload_pack::ProtocolVersion;
 use refquorum_types::ClusterVersion;
 
-use super::Claims;
 use crate::call::Call;
 use crate::error::Result;
+use crate::proxy::{CONFIRM_EXPIRY_HEADER, ProxiedResponse};
 use crate::response::Response;
 use crate::route::{Access, AdminScope, RepositoryRoute, Route};
 use crate::smart_http::get_protocol_version;
+use crate::token::Claims;
 
-/// Asks the receiver of a proxied request to confirm the expiry, because only it has a barrier.
-pub(crate) const CONFIRM_EXPIRY_HEADER: HeaderName = HeaderName::from_static("refquorum-confirm-expiry");
 /// The token of a shorter upload is confirmed by the barrier that follows it.
 const MIN_SLOW_UPLOAD_DURATION: Duration = Duration::from_millis(50);
-
-/// An extension of the response of a peer.
-#[derive(Clone, Copy)]
-pub(crate) struct ProxiedResponse;
 
 fn needs_majority(route: Route<'_>, claims: &Claims) -> bool {
     match route.get_spec().access {
