@@ -359,7 +359,7 @@ fn two_of_four_clocks_expire_no_history_and_no_receipt() {
     remote.wait_until_converged(EAST_1);
     cluster.kill_nodes(&[FAR_1]);
     nodes.iter().for_each(|node| node.set_clock_offset(25 * 3600));
-    wait_until("east-1 follows its own clock", || is_token_time_ahead(&remote, EAST_1));
+    wait_for_cluster_time(&cluster, EAST_1, 503);
     measure_and_collect(&remote, EAST_1);
     remote.create_commit(EAST_1, &build_keyed_commit(Some(&oid), "2"));
     let history = remote.send_get(WEST_1, &format!("/history/{MAIN}")).expect_json(200);

@@ -89,7 +89,7 @@ async fn replica_sees_no_durable_position_beyond_the_witness() {
     node.store_register(&REPOSITORY, "refs/heads/main", vec![1]).await;
     let handle = node.cluster.replicas.open_replica(&REPOSITORY).await.unwrap();
     let position = handle.lock_replica().get_host_mut().get_durable_position();
-    let mark = Witness::open_file(&node.cluster.context.config.witness_file).unwrap().read_mark().unwrap();
+    let mark = Witness::open_file(&node.cluster.context.config.witness_file, 0).unwrap().read_mark().unwrap();
     assert!(position <= mark.position, "position={position:?}, mark={mark:?}");
 }
 
