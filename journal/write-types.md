@@ -22,7 +22,7 @@ No option was timed. The constraint was that a push gains no allocation, lock or
 
 The first guess was to give the horizon's request the usual guard. A guard is only checked against the coordinator's registers. It binds the other
 replicas because a ref's transaction has the root in its read set, and `history-horizon` is not in the root's directory. A delayed Accept would still commit
-after the rename.
+after the rename: with the guard alone, both sequences of `cluster_simulation/src/sequences/renames.rs` lose the history.
 
 | option | cost |
 | --- | --- |
