@@ -135,8 +135,12 @@ impl ReplicaHost {
         handle: &ReplicaHandle,
         is_token_valid: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Authorization {
-        let (replicas, confirmation) = (self.clone(), handle.confirmation.clone());
-        Authorization(Arc::new(move || !replicas.lacks_revocations(&confirmation) && is_token_valid()))
+        // The replica owns the result, and this host owns the replica.
+        let (replicas, confirmation) = (Arc::downgrade(self), handle.confirmation.clone());
+        Authorization(Arc::new(move || {
+            replicas.upgrade().is_some_and(|replicas| !replicas.lacks_revocations(&confirmation))
+                && is_token_valid()
+        }))
     }
 
     /// Returns whether a peer has announced a list that may have been acknowledged without this node.
