@@ -3,7 +3,7 @@
 use refquorum_types::{ObjectId, RefName};
 
 use crate::divergence::ERA_SHIFT;
-use crate::{AcceptTime, Host, Record, Replica, TransactionId, Vote};
+use crate::{AcceptTime, Host, Record, Replica, TransactionId, Value, Vote, Write};
 
 /// The value that a name had at `version`, and that a later version has replaced.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +24,7 @@ pub enum ReplacementCause {
     /// The replica has voted for a write of the name, which may have failed, and merges a later version.
     Voted {
         accept_time: Option<AcceptTime>,
+        voted_oid: Option<ObjectId>,
     },
     /// The resolution of a divergence may have discarded the value without a transaction.
     Resolved,
@@ -32,16 +33,26 @@ pub enum ReplacementCause {
     Missed,
 }
 
+impl ReplacementCause {
+    /// `write` belongs to the transaction of `vote`.
+    pub fn from_vote(vote: &Vote, write: &Write) -> Self {
+        Self::Voted {
+            accept_time: vote.accept_time,
+            voted_oid: write.value.as_ref().and_then(Value::get_oid),
+        }
+    }
+}
+
 impl<H: Host> Replica<H> {
     /// Returns the current values of what the local votes that overlap `names` write.
     pub fn list_voted_values(&self, names: &[RefName]) -> Vec<ReplacedValue> {
         let (registers, mut values) = (&self.committed.registers, Vec::new());
-        for Vote { transaction, accept_time, .. } in self.pending.collect_overlapping_votes(names) {
-            values.extend(transaction.iterate_names().map(|name| ReplacedValue {
+        for vote in self.pending.collect_overlapping_votes(names) {
+            values.extend(vote.transaction.writes.iter().map(|write @ Write { name, .. }| ReplacedValue {
                 name: name.clone(),
                 version: registers.get_version(name.as_str()),
                 oid: registers.get_register(name.as_str()).and_then(|register| register.get_oid()),
-                cause: ReplacementCause::Voted { accept_time },
+                cause: ReplacementCause::from_vote(&vote, write),
             }));
         }
         values

@@ -14,7 +14,8 @@ use crate::environment::BlockingPool;
 use crate::replica_host::{ReplicaHandle, ReplicaHost, read_stored_value};
 use crate::repository::catalog::expiry::read_expiry_time;
 use crate::repository::catalog::{ROOT_NAME, is_deletion_marker};
-use crate::repository::history::{is_expired, prune_history, visit_history_oids};
+use crate::repository::history::entries::HistoryEntry;
+use crate::repository::history::{prune_history, visit_history_oids};
 use crate::{Error, NodeContext, Repositories, Repository, Result};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -106,12 +107,19 @@ impl Collector {
         retention: Option<Duration>,
         mode: CollectionMode,
     ) -> io::Result<u64> {
-        self.prune_failed_votes(&handle.id).await?;
-        if matches!(mode, CollectionMode::Exhaustive) {
-            self.release_purged_fallback_values(&handle.id).await?;
-        }
+        let (is_exhaustive, is_explicit) =
+            (matches!(mode, CollectionMode::Exhaustive), !matches!(mode, CollectionMode::Background));
+        let requires_answers = is_exhaustive && retention.is_some_and(|retention| !retention.is_zero());
         let (collector, retention) =
             (self.clone(), retention.unwrap_or_default().max(self.context.config.retention));
+        if !self.expire_history(&handle.id, retention, is_explicit).await? && requires_answers {
+            return Err(io::Error::other("not all replicas have reported which history entries they retain"));
+        }
+        if is_exhaustive {
+            self.release_purged_fallback_values(&handle.id).await?;
+        }
+        self.prune_receipt_archive(&handle.id, self.is_repository_deleted(&handle.id)).await?;
+        self.prune_register_ages(&handle.id).await?;
         let collect = move || {
             let (storage, get_roots) =
                 (&collector.context.storage, || collector.list_roots(&handle, retention));
@@ -122,7 +130,6 @@ impl Collector {
                     storage.collect_all_garbage(&handle.id, get_roots, PIN_TIMEOUT)?
                 }
             };
-            collector.prune_receipt_archive(&handle.id, collector.is_repository_deleted(&handle.id))?;
             collector.context.counters.collections.inc();
             // A request still pins objects, or the deletion happened during the collection.
             if collector.is_repository_deleted(&handle.id)
@@ -152,24 +159,25 @@ impl Collector {
         let (last_position, now) = (replica.get_last_position(), self.context.get_system_time());
         drop(replica);
         // The objects of a vote become garbage if its transaction fails.
-        let cluster_time = self.context.estimate_cluster_time();
-        let vote_time = (!roots.is_empty()).then_some(cluster_time);
+        let vote_due_time = (!roots.is_empty()).then(|| now + self.context.config.retention);
         roots.extend(registers.iterate_prefix("").filter_map(|(_, register)| register.get_oid()));
 
         let storage = &self.context.storage;
         storage.block_until_indexed(last_position)?;
         let keeps_history =
             !retention.is_zero() && !is_deletion_marker(&ROOT_NAME, registers.get_value(ROOT_NAME.as_str()));
-        let confirmed_time = self.context.get_confirmed_time();
-        let has_expired = |time| !keeps_history || is_expired(time, confirmed_time, retention);
-        let history_start = prune_history(storage, &handle.id, has_expired)?;
-        let fallback_roots = self.prune_fallback_values(&handle.id, has_expired)?;
-        roots.extend(fallback_roots.iter().map(|(oid, _)| oid));
-        let start_times = fallback_roots.iter().map(|(_, time)| *time).chain(history_start);
-        if let Some(oldest_time) = start_times.min().or(vote_time) {
-            // The queue of due times follows the local clock.
-            let delay = (oldest_time + self.context.config.retention).duration_since(cluster_time);
-            self.schedule_collection(&handle.id, now + delay.unwrap_or_default());
+        let is_expired =
+            |entry: &HistoryEntry| !keeps_history || entry.is_expired_by_date(&self.context, retention);
+        let mut earliest_start = prune_history(storage, &handle.id, is_expired)?;
+        // No other replica has a fallback value, so its local age decides.
+        let running_time = self.context.get_running_time();
+        let is_fallback_expired = |entry: &HistoryEntry| {
+            is_expired(entry) || entry.observed_at.compute_age(running_time) >= retention
+        };
+        roots.extend(self.prune_fallback_values(&handle.id, is_fallback_expired, &mut earliest_start)?);
+        let history_due_time = earliest_start.compute_due_time(&self.context);
+        if let Some(due_time) = history_due_time.or(vote_due_time) {
+            self.schedule_collection(&handle.id, due_time);
         }
         if let Some(expiry_time) = read_expiry_time(&self.context, &handle.id)? {
             // The interval between the attempts of an overdue expiry doubles.
@@ -187,7 +195,7 @@ impl Collector {
             storage,
             repository: &handle.id,
             oids: roots,
-            has_history: history_start.is_some(),
+            has_history: history_due_time.is_some(),
         })
     }
 
@@ -312,7 +320,10 @@ mod tests {
         for version in 0..entry_count {
             let (oid, time) = (ObjectId::from([1; 20]), collector.context.get_system_time());
             let entry = HistoryEntry::new(version, Some(oid), ReplacementCause::Resolved, time);
-            batch.put_key(&build_key(&ref_name, version), &encode_entry(&entry));
+            batch.put_key(
+                &build_key(&ref_name, version),
+                &encode_entry(&entry, collector.context.get_running_time()),
+            );
         }
         let storage = &repositories.context.storage;
         storage.wait_until_indexed(storage.append_batch(&handle.id, batch)).await;

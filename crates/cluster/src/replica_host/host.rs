@@ -24,7 +24,8 @@ use crate::encoding::encode_value;
 use crate::maintenance::erasure::update_insertion_gate;
 use crate::object_transfer::TransferTarget;
 use crate::repository::history::fallback_values::record_fallback_values;
-use crate::repository::history::{HORIZON_NAME, Horizon, KnownPurgeCount, record_history};
+use crate::repository::history::{HORIZON_NAME, Horizon, KnownPurgeCount};
+use crate::tables::{Step, TABLES};
 
 pub(super) type ReadSender = oneshot::Sender<Result<Registers, ReadError>>;
 
@@ -210,15 +211,11 @@ impl Host for NodeHost {
             }
         }
         let mut batch = encode_records(&records, digest, &self.context);
-        record_history(&mut batch, &records, self.get_purge_count(), &self.context);
+        let (purge_count, horizon) = (self.get_purge_count(), self.history_horizon);
+        let step = Step { context: &self.context, records: &records, purge_count, horizon };
+        TABLES.iter().for_each(|table| table.record_step(&mut batch, &step));
         if self.may_lack_objects() {
-            record_fallback_values(
-                &mut batch,
-                &records,
-                self.get_purge_count(),
-                &self.objects,
-                &self.context,
-            );
+            record_fallback_values(&mut batch, &step, &self.objects);
         }
         self.context.storage.append_batch(&self.repository, batch)
     }

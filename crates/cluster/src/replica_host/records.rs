@@ -13,10 +13,9 @@ use crate::NodeContext;
 use crate::encoding::{decode_value, encode_value};
 use crate::repository::catalog::ROOT_NAME;
 use crate::repository::catalog::expiry::record_root_change;
-use crate::repository::receipt_archive::ArchiveEntry;
+use crate::tables::keys::REPLICA_STATE_PREFIX as STATE_PREFIX;
 
-/// Starts every key that a load reads. The second byte is one of the tags below.
-const STATE_PREFIX: u8 = b's';
+/// One of these tags follows [`STATE_PREFIX`].
 const REGISTER_TAG: u8 = b'r';
 const VOTE_TAG: u8 = b'v';
 const CURSOR_TAG: u8 = b'p';
@@ -44,16 +43,11 @@ fn write_entry(batch: &mut StateBatch, key: Buffer, value: Option<&impl Serializ
 }
 
 pub(super) fn encode_records(records: &[Record], digest: Option<u128>, context: &NodeContext) -> StateBatch {
-    let (mut batch, retention) = (StateBatch::new(), context.config.retention);
+    let mut batch = StateBatch::new();
     for record in records {
         match record {
             Record::Register { name, new, .. } => {
                 write_entry(&mut batch, build_key(REGISTER_TAG, name.as_str().as_bytes()), new.as_ref());
-                if let Some(entry) =
-                    new.as_ref().and_then(|new| ArchiveEntry::from_register(name, &new.register))
-                {
-                    entry.add_to_batch(&mut batch);
-                }
             }
             Record::Vote { transaction, vote } => {
                 write_entry(&mut batch, build_key(VOTE_TAG, &encode_value(transaction)), vote.as_ref());
@@ -70,7 +64,7 @@ pub(super) fn encode_records(records: &[Record], digest: Option<u128>, context: 
             && *name == *ROOT_NAME
         {
             let values = [old, new].map(|stored| stored.as_ref()?.register.value.as_ref());
-            record_root_change(&mut batch, values, context.get_system_time(), retention);
+            record_root_change(&mut batch, values, context);
         }
     }
     if let Some(digest) = digest {

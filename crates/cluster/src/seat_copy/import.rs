@@ -1,4 +1,4 @@
-//! Merges snapshots of repositories into the local replicas: first the objects, then the history, then the registers.
+//! Merges snapshots of repositories into the local replicas: first the objects, then the derived tables, then the registers.
 
 use std::collections::VecDeque;
 use std::io;
@@ -11,7 +11,6 @@ use refquorum_storage::Pin;
 use refquorum_types::{NodeId, ObjectId, RepositoryId};
 
 use super::export::ExportPacks;
-use super::history_copy::get_horizon;
 use crate::NodeContext;
 use crate::divergence::record_unattributed_writes;
 use crate::membership::MembershipDriver;
@@ -20,6 +19,7 @@ use crate::object_transfer::fetch::{Boundary, PackRequest, Purpose};
 use crate::replica_host::register_space::RegisterChange;
 use crate::replica_host::{ReplicaHandle, list_common_tips};
 use crate::repository::Collector;
+use crate::repository::history::Horizon;
 use crate::rpc::{RpcResult, Service};
 
 /// What one repository counts against `copy_rate`, in addition to its packs.
@@ -199,7 +199,7 @@ impl Importer<'_> {
     async fn copy_packs(&self, import: &mut Import) -> RpcResult<Option<Pin>> {
         let (transfer, target) = (&self.driver.transfer, &import.handle.transfer);
         let purpose = Purpose::Copy { is_throttled: self.is_throttled };
-        let erasure_count = get_horizon((&import.handle, &import.copies)).erasure_count;
+        let erasure_count = Horizon::from_snapshots((&import.handle, &import.copies)).erasure_count;
         let pin = transfer.copy_packs(target, self.sources.claims[0].0, erasure_count, purpose).await.unwrap_or_else(|error| {
             tracing::info!(repository = ?import.handle.id, %error, "cannot copy all packs; fetching their objects");
             None
@@ -226,8 +226,7 @@ impl Importer<'_> {
     /// `pins` keep the copied objects until the history and the registers do.
     async fn finish_imports(&self, imports: Vec<Import>, pins: Vec<Pin>) -> RpcResult<()> {
         let snapshots: Vec<_> = imports.iter().map(|import| (&import.handle, &import.copies[..])).collect();
-        self.driver.copy_history(&self.sources.claims, &snapshots, self.is_incremental).await?;
-        self.driver.copy_receipts(&self.sources.claims, &snapshots, self.is_incremental).await?;
+        self.driver.copy_tables(&self.sources.claims, &snapshots, self.is_incremental).await?;
         let handles: Vec<_> = imports.iter().map(|import| import.handle.clone()).collect();
         let (replicas, kind) = (self.driver.replicas.clone(), self.kind);
         let import_copies = move |Import { handle, mut copies, wants, pin: _pin }| {

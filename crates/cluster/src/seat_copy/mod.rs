@@ -2,8 +2,8 @@
 
 pub(crate) mod copier;
 pub(crate) mod export;
-pub(crate) mod history_copy;
 pub(crate) mod import;
-pub(crate) mod receipt_copy;
 pub(crate) mod removed_groups;
 pub(crate) mod seats;
+pub(crate) mod table_copy;
+pub(crate) mod version_6;

@@ -1,88 +1,67 @@
 //! Ends the retention of deleted repositories.
 //!
 //! Expiry is a compare-and-swap of the root, like an undeletion, so only one of the two commits, and no replica
-//! collects the objects before that. Clocks decide only when it is proposed: each replica measures `retention` from
-//! the moment at which it applied the deletion, and a majority must agree that it has elapsed.
+//! collects the objects before that. It is proposed once three replicas have each observed that the deletion has reached
+//! `retention`.
+
+mod version_6;
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
-use futures_util::future::join_all;
 use refquorum_replication::Value;
-use refquorum_storage::{StateBatch, Storage};
-use refquorum_types::{NodeId, QUORUM_SIZE, RepositoryId};
-use serde::{Deserialize, Serialize};
+use refquorum_storage::StateBatch;
+use refquorum_types::RepositoryId;
 
+pub(crate) use self::version_6::CheckExpiry;
+use super::ROOT_NAME;
 use super::records::{RepositoryState, Root, RootRecord};
 use super::resolution::ObservedRoot;
-use crate::encoding::{decode_value, encode_value};
-use crate::rpc::{Rpc, RpcResult, Service};
+use crate::replica_host::read_stored_value;
+use crate::tables::keys::DELETION_DATE_KEY;
+use crate::tables::register_ages::read_start_time;
 use crate::{NodeContext, Repositories, Result};
 
-/// The state key of a [`LocalDeletion`]. It exists while the local root is that of a retained repository.
-const DELETION_KEY: &[u8] = b"deletion";
-
-#[derive(Serialize, Deserialize)]
-struct LocalDeletion {
-    /// Tells the deletions of one repository apart.
-    undelete_count: u64,
-    applied_at: SystemTime,
+pub(crate) fn is_retained_root(value: &Value) -> bool {
+    Root::decode_register(Some(value)).is_ok_and(|root| root.get_retained_record().is_some())
 }
 
-fn read_local_deletion(storage: &Storage, repository: &RepositoryId) -> io::Result<Option<LocalDeletion>> {
-    storage.get_state(repository, DELETION_KEY)?.map(|bytes| decode_value(&bytes)).transpose()
-}
-
-/// Returns when the retention of `repository` ends by this node's clock, or `None` if it is not retained.
+/// Returns the time of day at which this replica observes the end of the retention of `repository`, or `None` if it is
+/// not retained.
 pub(crate) fn read_expiry_time(
     context: &NodeContext,
     repository: &RepositoryId,
 ) -> io::Result<Option<SystemTime>> {
-    let deletion = read_local_deletion(&context.storage, repository)?;
-    Ok(deletion.map(|deletion| deletion.applied_at + context.config.retention))
+    if !context.uses_running_time() {
+        return version_6::read_expiry_time(context, repository);
+    }
+    let root = read_stored_value(&context.storage, repository, &ROOT_NAME)?.filter(is_retained_root);
+    let start_time =
+        root.map(|root| read_start_time(&context.storage, repository, &ROOT_NAME, &root)).transpose()?;
+    Ok(start_time.map(|start_time| context.compute_expiry_time(start_time)))
 }
 
 /// Completes the `batch` that stores a change of a root from `old` to `new`.
 pub(crate) fn record_root_change(
     batch: &mut StateBatch,
     [old, new]: [Option<&Value>; 2],
-    now: SystemTime,
-    retention: Duration,
+    context: &NodeContext,
 ) {
+    let (now, retention) = (context.get_system_time(), context.config.retention);
     let roots = [old, new].map(|value| Root::decode_register(value).ok());
     match roots.each_ref().map(|root| Some(root.as_ref()?.get_retained_record()?.entry.undelete_count)) {
         [old_count, new_count] if old_count == new_count => {}
         [_, Some(undelete_count)] => {
-            batch.put_key(DELETION_KEY, &encode_value(&LocalDeletion { undelete_count, applied_at: now }));
+            if !context.uses_running_time() {
+                version_6::record_deletion(batch, undelete_count, now);
+            }
             batch.schedule_collection(now + retention);
         }
-        [_, None] => batch.delete_key(DELETION_KEY),
+        [_, None] => batch.delete_key(DELETION_DATE_KEY),
     }
     if roots[1].as_ref().is_some_and(Root::is_permanently_deleted) {
         batch.schedule_collection(now);
-    }
-}
-
-/// Asks whether `retention` has elapsed since the receiver applied a deletion.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct CheckExpiry {
-    repository: RepositoryId,
-    undelete_count: u64,
-}
-
-impl Rpc for CheckExpiry {
-    const PATH: &'static str = "/check-expiry";
-    const TIMEOUT: Duration = Duration::from_millis(500);
-    type Service = Repositories;
-    type Response = bool;
-
-    async fn execute(self, repositories: &Arc<Repositories>, _caller: NodeId) -> RpcResult<bool> {
-        let context = &repositories.context;
-        Ok(read_local_deletion(&context.storage, &self.repository)?.is_some_and(|deletion| {
-            deletion.undelete_count == self.undelete_count
-                && deletion.applied_at + context.config.retention <= context.get_system_time()
-        }))
     }
 }
 
@@ -97,11 +76,15 @@ impl Repositories {
         let Some(record @ RootRecord { entry, .. }) = root.value.get_retained_record() else {
             return Ok(false);
         };
-        let request =
-            CheckExpiry { repository: root.repository.clone(), undelete_count: entry.undelete_count };
-        let voters = self.context.list_coordinators(root.repository.group);
-        let responses = join_all(voters.map(|node| self.call_node(node, request.clone()))).await;
-        if responses.iter().filter(|response| matches!(response, Ok(true))).count() < QUORUM_SIZE {
+        let is_expired = if self.context.uses_running_time() {
+            let registers =
+                root.bytes.iter().map(|data| (ROOT_NAME.clone(), Value::Data(data.clone()))).collect();
+            let retention = self.context.config.retention;
+            !self.collector.select_expired_registers(&root.repository, registers, retention).await.is_empty()
+        } else {
+            self.is_expired_by_dates(&root.repository, entry.undelete_count).await
+        };
+        if !is_expired {
             return Ok(false);
         }
         // An undeletion looks only at the top of the stack, so the predecessor expires first.

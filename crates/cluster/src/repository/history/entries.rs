@@ -6,12 +6,15 @@ use std::time::{Duration, SystemTime};
 
 use refquorum_replication::ReplacementCause;
 use refquorum_storage::{RootVisitor, StateBatch, Storage};
-use refquorum_types::{ObjectId, RefName, RepositoryId};
+use refquorum_types::{Epoch, ObjectId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 
+use super::Purges;
+use crate::NodeContext;
 use crate::encoding::{decode_value, encode_value};
+use crate::retention::RunningTime;
+pub(crate) use crate::tables::keys::HISTORY_PREFIX;
 
-pub(crate) const HISTORY_PREFIX: &[u8] = b"h";
 /// Ends each key, except those that version 0.1.0 wrote.
 const KEY_SUFFIX: u8 = 1;
 const PAGE_SIZE: usize = 1024;
@@ -31,6 +34,25 @@ pub(crate) struct HistoryEntry {
     pub new_oid: Option<Option<ObjectId>>,
     /// The purges of the whole history that preceded the transaction.
     pub purge_count: u128,
+    /// The value that replaces `oid` in a transaction for which the replica has voted, and which may have failed.
+    #[serde(with = "refquorum_types::added_field")]
+    pub voted_oid: Option<Option<ObjectId>>,
+    /// That of the latest recovery when the replica recorded the entry.
+    #[serde(with = "refquorum_types::added_field")]
+    pub recovery_epoch: Option<Epoch>,
+    /// The start of the age of a decoded entry, on the replica that has stored it.
+    #[serde(skip)]
+    pub observed_at: RunningTime,
+}
+
+/// The value of a key without [`KEY_SUFFIX`].
+#[derive(Serialize, Deserialize)]
+struct FirstReleaseEntry {
+    oid: Option<ObjectId>,
+    next_oid: Option<ObjectId>,
+    time: SystemTime,
+    #[serde(with = "refquorum_types::added_field")]
+    observed_at: RunningTime,
 }
 
 /// The value of a key with [`KEY_SUFFIX`].
@@ -44,19 +66,52 @@ struct StoredEntry {
     new_oid: Option<Option<ObjectId>>,
     #[serde(with = "refquorum_types::added_field")]
     purge_count: u128,
+    #[serde(with = "refquorum_types::added_field")]
+    observed_at: RunningTime,
+    #[serde(with = "refquorum_types::added_field")]
+    voted_oid: Option<Option<ObjectId>>,
+    #[serde(with = "refquorum_types::added_field")]
+    recovery_epoch: Option<Epoch>,
 }
 
 impl HistoryEntry {
     pub fn new(version: u64, oid: Option<ObjectId>, cause: ReplacementCause, time: SystemTime) -> Self {
-        let (accept_time, new_oid) = match cause {
-            ReplacementCause::Applied { accept_time, new_oid } => (accept_time, Some(new_oid)),
-            ReplacementCause::Voted { accept_time } => (accept_time, None),
-            ReplacementCause::Resolved | ReplacementCause::Missed => (None, None),
+        let (accept_time, new_oid, voted_oid) = match cause {
+            ReplacementCause::Applied { accept_time, new_oid } => (accept_time, Some(new_oid), None),
+            ReplacementCause::Voted { accept_time, voted_oid } => (accept_time, None, Some(voted_oid)),
+            ReplacementCause::Resolved | ReplacementCause::Missed => (None, None, None),
         };
         let transaction_time =
             Some(accept_time.map_or(time, |accept| SystemTime::UNIX_EPOCH + accept.unix_time));
         let purge_count = accept_time.unwrap_or_default().purge_count;
-        Self { version, oid, time, next_oid: None, transaction_time, new_oid, purge_count }
+        let (next_oid, recovery_epoch, observed_at) = Default::default();
+        Self {
+            version,
+            oid,
+            time,
+            next_oid,
+            transaction_time,
+            new_oid,
+            purge_count,
+            voted_oid,
+            recovery_epoch,
+            observed_at,
+        }
+    }
+
+    /// Sets the fields of a new entry that depend on the cluster version and the map.
+    pub fn apply_context(self, context: &NodeContext) -> Self {
+        match context.uses_running_time() {
+            true => Self { recovery_epoch: context.membership.get_recovery_epoch(), ..self },
+            false => Self { voted_oid: None, ..self },
+        }
+    }
+
+    /// Returns whether three replicas have recorded the entry, unless its transaction has failed. The entry of a
+    /// divergence may be on fewer.
+    pub fn had_majority(&self) -> bool {
+        self.transaction_time.is_some()
+            && (self.new_oid.or(self.voted_oid).is_some() || self.is_dated_by_vote())
     }
 
     /// Returns whether two entries of one version prove a divergence. A copy must not replace that proof.
@@ -76,11 +131,6 @@ impl HistoryEntry {
 
     pub fn get_change_time(&self) -> SystemTime {
         self.transaction_time.unwrap_or(self.time)
-    }
-
-    /// Returns the start of the retention. A transaction can stay undecided for longer than `retention`.
-    pub fn get_retention_start(&self) -> SystemTime {
-        self.get_change_time().max(self.time)
     }
 
     /// Of the entries of one version, that with the highest priority counts. A failed vote can precede the
@@ -116,9 +166,23 @@ pub(crate) fn build_end_key(key: &[u8]) -> Vec<u8> {
     key.iter().copied().take_while(|byte| *byte != 0).chain([1]).collect()
 }
 
-pub(crate) fn encode_entry(entry: &HistoryEntry) -> Vec<u8> {
-    let HistoryEntry { oid, time, transaction_time, new_oid, purge_count, .. } = *entry;
-    encode_value(&StoredEntry { oid, time, transaction_time, new_oid, purge_count })
+/// `observed_at` is a time of the storage that receives the value.
+pub(crate) fn encode_entry(entry: &HistoryEntry, observed_at: RunningTime) -> Vec<u8> {
+    let HistoryEntry { oid, time, transaction_time, new_oid, purge_count, voted_oid, recovery_epoch, .. } =
+        *entry;
+    match entry.next_oid {
+        Some(next_oid) => encode_value(&FirstReleaseEntry { oid, next_oid, time, observed_at }),
+        None => encode_value(&StoredEntry {
+            oid,
+            time,
+            transaction_time,
+            new_oid,
+            purge_count,
+            observed_at,
+            voted_oid,
+            recovery_epoch,
+        }),
+    }
 }
 
 pub(crate) fn decode_name(key: &[u8]) -> io::Result<RefName> {
@@ -134,19 +198,32 @@ pub(crate) fn decode_entry(key: &[u8], value: &[u8]) -> io::Result<HistoryEntry>
     };
     let version = (!u64::from_be_bytes(*inverted_version)).saturating_sub(1);
     Ok(if suffix.is_empty() {
-        let (oid, next_oid, time) = decode_value(value)?;
+        let FirstReleaseEntry { oid, next_oid, time, observed_at } = decode_value(value)?;
+        let entry = HistoryEntry::new(version, oid, ReplacementCause::Missed, time);
+        HistoryEntry { next_oid: Some(next_oid), transaction_time: None, observed_at, ..entry }
+    } else {
+        let StoredEntry {
+            oid,
+            time,
+            transaction_time,
+            new_oid,
+            purge_count,
+            observed_at,
+            voted_oid,
+            recovery_epoch,
+        } = decode_value(value)?;
         HistoryEntry {
             version,
             oid,
             time,
-            next_oid: Some(next_oid),
-            transaction_time: None,
-            new_oid: None,
-            purge_count: 0,
+            next_oid: None,
+            transaction_time,
+            new_oid,
+            purge_count,
+            voted_oid,
+            recovery_epoch,
+            observed_at,
         }
-    } else {
-        let StoredEntry { oid, time, transaction_time, new_oid, purge_count } = decode_value(value)?;
-        HistoryEntry { version, oid, time, next_oid: None, transaction_time, new_oid, purge_count }
     })
 }
 
@@ -161,6 +238,28 @@ pub(crate) fn scan_entries(
     let (prefix, start_after) = (build_key_prefix(name), build_key(name, end_version));
     let page = storage.scan_state(repository, &prefix, Some(&start_after), limit)?;
     page.iter().map(|(key, value)| decode_entry(key, value)).collect()
+}
+
+/// Returns the newest unpurged entry with the value of `expected`, from its version to below `end_version`.
+pub(super) fn find_retained_entry(
+    storage: &Storage,
+    repository: &RepositoryId,
+    purges: &Purges,
+    name: &RefName,
+    expected: &HistoryEntry,
+    mut end_version: u64,
+) -> io::Result<Option<HistoryEntry>> {
+    loop {
+        let limit = PAGE_SIZE.min((end_version - expected.version).try_into().unwrap_or(PAGE_SIZE));
+        let entries = scan_entries(storage, repository, name, end_version, limit)?;
+        let found = entries.iter().find(|entry| {
+            entry.version >= expected.version && entry.oid == expected.oid && !purges.is_purged(name, entry)
+        });
+        match entries.last() {
+            Some(last) if found.is_none() && last.version > expected.version => end_version = last.version,
+            _ => return Ok(found.cloned()),
+        }
+    }
 }
 
 /// Passes the indexed entries to `visit_page` with their keys, at most [`PAGE_SIZE`] at a time.
@@ -193,22 +292,40 @@ pub(crate) fn visit_history_oids(
     })
 }
 
-/// Deletes the indexed entries that are purged or for whose retention start `is_expired` holds. Returns the oldest
-/// retention start of the other entries that have an object.
+/// The earliest start of the retention among some entries.
+#[derive(Default)]
+pub(crate) struct EarliestStart(Option<(RunningTime, SystemTime)>);
+
+impl EarliestStart {
+    pub fn add_entry(&mut self, entry: &HistoryEntry) {
+        let start = (entry.observed_at, entry.get_retention_start());
+        self.0 = Some(self.0.map_or(start, |other| other.min(start)));
+    }
+
+    /// Returns the due time of the next collection, or `None` without entries.
+    pub fn compute_due_time(&self, context: &NodeContext) -> Option<SystemTime> {
+        self.0.map(|(observed_at, date)| match context.uses_running_time() {
+            true => context.compute_due_time(observed_at),
+            false => context.compute_due_time_from_date(date),
+        })
+    }
+}
+
+/// Deletes the indexed entries that are purged or for which `is_expired` holds. The result covers the other entries that
+/// have an object.
 pub(crate) fn prune_history(
     storage: &Storage,
     repository: &RepositoryId,
-    is_expired: impl Fn(SystemTime) -> bool,
-) -> io::Result<Option<SystemTime>> {
-    let (mut oldest_time, horizon) = (None::<SystemTime>, super::Horizon::read_stored(storage, repository)?);
+    is_expired: impl Fn(&HistoryEntry) -> bool,
+) -> io::Result<EarliestStart> {
+    let (mut earliest_start, purges) = (EarliestStart::default(), Purges::read_stored(storage, repository)?);
     visit_entries(storage, repository, |entries| {
         let mut batch = StateBatch::new();
         for (key, entry) in entries {
-            let start_time = entry.get_retention_start();
-            if is_expired(start_time) || horizon.is_purged(entry) {
+            if is_expired(entry) || purges.is_purged(&decode_name(key)?, entry) {
                 batch.delete_key(key);
             } else if entry.oid.is_some() {
-                oldest_time = Some(oldest_time.map_or(start_time, |time| time.min(start_time)));
+                earliest_start.add_entry(entry);
             }
         }
         if !batch.is_empty() {
@@ -216,5 +333,5 @@ pub(crate) fn prune_history(
         }
         Ok(())
     })?;
-    Ok(oldest_time)
+    Ok(earliest_start)
 }

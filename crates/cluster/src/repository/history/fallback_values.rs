@@ -4,7 +4,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use futures_util::future::join_all;
 use refquorum_replication::{Record, Register, ReplacementCause};
@@ -12,16 +11,17 @@ use refquorum_storage::{ObjectStore, StateBatch, Storage};
 use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 
-use super::entries::{HistoryEntry, build_key, decode_entry, decode_name, encode_entry};
-use super::failed_votes::has_retained_entry;
-use super::{Horizon, has_history};
-use crate::NodeContext;
+use super::entries::{
+    EarliestStart, HistoryEntry, build_key, decode_entry, decode_name, encode_entry, find_retained_entry,
+};
+use super::version_horizon::VersionHorizon;
+use super::{Horizon, Purges, has_history};
 use crate::encoding::{decode_value, encode_value};
 use crate::repository::Collector;
 use crate::rpc::{Rpc, RpcResult, Service};
+use crate::tables::Step;
+use crate::tables::keys::FALLBACK_VALUE_PREFIX as KEY_PREFIX;
 
-/// Precedes the key that the value would have in the history.
-const KEY_PREFIX: &[u8] = b"f";
 const PAGE_SIZE: usize = 1024;
 
 pub(crate) struct FallbackValue {
@@ -44,7 +44,7 @@ struct StoredValue {
 
 impl FallbackValue {
     fn put_value(&self, batch: &mut StateBatch) {
-        let (entry, register) = (encode_entry(&self.entry), self.register.clone());
+        let (entry, register) = (encode_entry(&self.entry, self.entry.observed_at), self.register.clone());
         let stored = StoredValue { entry, register, is_released: self.is_released };
         batch.put_key(&[KEY_PREFIX, &self.history_key].concat(), &encode_value(&stored));
     }
@@ -58,14 +58,9 @@ pub(crate) fn delete_fallback_value(batch: &mut StateBatch, history_key: &[u8]) 
     batch.delete_key(&[KEY_PREFIX, history_key].concat());
 }
 
-/// Adds the fallback values for the `records` of one step to their `batch`. `purge_count` is that of the replica.
-pub(crate) fn record_fallback_values(
-    batch: &mut StateBatch,
-    records: &[Record],
-    purge_count: u128,
-    objects: &ObjectStore,
-    context: &NodeContext,
-) {
+/// Adds the fallback values for the records of `step` to their `batch`.
+pub(crate) fn record_fallback_values(batch: &mut StateBatch, step: &Step<'_>, objects: &ObjectStore) {
+    let Step { context, records, purge_count, .. } = *step;
     let is_absent =
         |oid: Option<ObjectId>| oid.is_some_and(|oid| !objects.touch_objects(&[oid]).unwrap_or(false));
     let mut changes = Vec::new();
@@ -85,13 +80,14 @@ pub(crate) fn record_fallback_values(
     if !changes.iter().any(|(.., new_oid)| is_absent(*new_oid)) {
         return;
     }
-    let time = context.estimate_cluster_time();
+    let (time, observed_at) = (step.get_date(), context.get_running_time());
     for (name, version, register, new_oid) in changes {
         let oid = register.and_then(Register::get_oid);
         let entry = HistoryEntry {
             purge_count,
+            observed_at,
             new_oid: Some(new_oid),
-            ..HistoryEntry::new(version, oid, ReplacementCause::Missed, time)
+            ..HistoryEntry::new(version, oid, ReplacementCause::Missed, time).apply_context(context)
         };
         let (history_key, register) = (build_key(name, version), register.cloned());
         FallbackValue { history_key, entry, register, is_released: is_absent(oid) }.put_value(batch);
@@ -124,7 +120,13 @@ pub(crate) fn visit_fallback_values(
 
 /// Asks for each entry whether the receiver's history has its value after the purges of the horizon.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct FindRetainedValues(RepositoryId, Horizon, Vec<(RefName, HistoryEntry)>);
+pub(crate) struct FindRetainedValues {
+    repository: RepositoryId,
+    horizon: Horizon,
+    entries: Vec<(RefName, HistoryEntry)>,
+    #[serde(with = "refquorum_types::added_field")]
+    versions: VersionHorizon,
+}
 
 impl Rpc for FindRetainedValues {
     const PATH: &'static str = "/find-retained-values";
@@ -132,33 +134,40 @@ impl Rpc for FindRetainedValues {
     type Response = Vec<bool>;
 
     async fn execute(self, collector: &Arc<Collector>, _caller: NodeId) -> RpcResult<Vec<bool>> {
-        let (storage, Self(repository, horizon, entries)) = (collector.context.storage.clone(), self);
+        let (storage, Self { repository, horizon, entries, versions }) =
+            (collector.context.storage.clone(), self);
         storage.wait_until_indexed(storage.get_last_position()).await;
-        // A write of its directory may have raised the version of the value before its replacement.
-        let is_retained = move |(name, entry): (RefName, HistoryEntry)| {
-            has_retained_entry(&storage, &repository, horizon, &name, &entry, u64::MAX)
+        let find_values = move || {
+            let purges = Purges { horizon, versions };
+            // A write of its directory may have raised the version of the value before its replacement.
+            let is_retained = |(name, entry): (RefName, HistoryEntry)| {
+                Ok(find_retained_entry(&storage, &repository, &purges, &name, &entry, u64::MAX)?.is_some())
+            };
+            entries.into_iter().map(is_retained).collect::<io::Result<_>>()
         };
-        let find_values = || entries.into_iter().map(is_retained).collect::<io::Result<_>>();
         Ok(collector.context.run_blocking(find_values).await?)
     }
 }
 
 impl Collector {
     /// Deletes the values whose merge has expired, or all once the replica is complete. Returns the objects of the
-    /// unpurged ones, each with its retention start. Blocks.
+    /// unpurged ones, and adds those values to `earliest_start`. Blocks.
     pub(crate) fn prune_fallback_values(
         &self,
         repository: &RepositoryId,
-        is_expired: impl Fn(SystemTime) -> bool,
-    ) -> io::Result<Vec<(ObjectId, SystemTime)>> {
+        is_expired: impl Fn(&HistoryEntry) -> bool,
+        earliest_start: &mut EarliestStart,
+    ) -> io::Result<Vec<ObjectId>> {
         let (storage, mut roots) = (&self.context.storage, Vec::new());
-        let horizon = Horizon::read_stored(storage, repository)?;
+        let purges = Purges::read_stored(storage, repository)?;
         visit_fallback_values(storage, repository, |value, batch| {
-            let start_time = value.entry.get_retention_start();
-            if is_expired(start_time) || !self.context.incomplete_replicas.contains_replica(repository) {
+            if is_expired(&value.entry) || !self.context.incomplete_replicas.contains_replica(repository) {
                 delete_fallback_value(batch, &value.history_key);
-            } else if !horizon.is_purged(&value.entry) {
-                roots.extend(value.get_root().map(|oid| (oid, start_time)));
+            } else if let Some(oid) = value.get_root()
+                && !decode_name(&value.history_key).is_ok_and(|name| purges.is_purged(&name, &value.entry))
+            {
+                roots.push(oid);
+                earliest_start.add_entry(&value.entry);
             }
         })?;
         Ok(roots)
@@ -181,12 +190,16 @@ impl Collector {
             io::Result::Ok(values)
         };
         let mut values = self.context.run_blocking(list_values).await?;
-        let horizon = Horizon::read_stored(storage, repository)?;
+        let Purges { horizon, versions } = Purges::read_stored(storage, repository)?;
         for page in values.chunks_mut(PAGE_SIZE) {
             let entries =
                 page.iter().map(|value| Ok((decode_name(&value.history_key)?, value.entry.clone())));
-            let request =
-                FindRetainedValues(repository.clone(), horizon, entries.collect::<io::Result<_>>()?);
+            let request = FindRetainedValues {
+                repository: repository.clone(),
+                horizon,
+                entries: entries.collect::<io::Result<_>>()?,
+                versions: versions.clone(),
+            };
             let voters = self.context.list_coordinators(repository.group);
             let calls: Vec<_> = voters.map(|node| self.call_node(node, request.clone())).collect();
             let responses: Vec<_> = join_all(calls).await.into_iter().flatten().collect();

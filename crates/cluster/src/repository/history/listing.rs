@@ -12,11 +12,13 @@ use refquorum_types::{NodeId, ObjectId, QUORUM_SIZE, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Horizon;
-use super::entries::{HistoryEntry, is_expired, scan_entries};
+use super::entries::{HistoryEntry, build_key, encode_entry, is_expired, scan_entries};
+use super::version_horizon::RefHorizon;
+use super::{Horizon, Purges, VERSION_HORIZON_NAME};
 use crate::encoding::encode_value;
 use crate::replica_host::ReplicaHandle;
 use crate::repository::Repositories;
+use crate::retention::{Observations, RunningTime};
 use crate::rpc::{Rpc, RpcResult};
 use crate::{Error, Repository, Result};
 
@@ -78,8 +80,10 @@ pub(crate) struct EntryPage {
     /// All that the replica has from `start_version` to the request's `end_version`, newest first.
     entries: Vec<HistoryEntry>,
     start_version: u64,
-    /// The replica may have dropped the entries that this purges.
+    /// The replica may have dropped the entries that these two purge.
     horizon: Horizon,
+    #[serde(with = "refquorum_types::added_field")]
+    ref_horizon: RefHorizon,
 }
 
 impl ListEntries {
@@ -106,9 +110,13 @@ impl ListEntries {
             && !context.config.retention.is_zero()
         {
             let time = context.estimate_cluster_time();
-            entries.insert(0, HistoryEntry::new(value.version, value.oid, value.cause, time));
+            entries.insert(
+                0,
+                HistoryEntry::new(value.version, value.oid, value.cause, time).apply_context(context),
+            );
         }
-        Ok(EntryPage { entries, start_version, horizon: Horizon::from_registers(&handle.get_registers()) })
+        let Purges { horizon, versions } = Purges::from_registers(&handle.get_registers())?;
+        Ok(EntryPage { entries, start_version, horizon, ref_horizon: versions.get_ref_horizon(&self.name) })
     }
 }
 
@@ -130,8 +138,9 @@ impl EntryPage {
     /// Returns whether the page has the applied change of every version in its range. A purged entry does not count,
     /// because a replica that has missed a later Accept of the transaction dates it too early.
     fn is_contiguous(&self, end_version: u64, horizon: Horizon) -> bool {
-        let exact_entries =
-            self.entries.iter().filter(|entry| entry.new_oid.is_some() && !horizon.is_purged(entry));
+        let exact_entries = self.entries.iter().filter(|entry| {
+            entry.new_oid.is_some() && !horizon.is_purged(entry) && !self.ref_horizon.is_purged(entry)
+        });
         exact_entries.map(|entry| entry.version).eq((self.start_version..end_version).rev())
     }
 
@@ -140,8 +149,11 @@ impl EntryPage {
     fn merge_pages(pages: Vec<Self>, horizon: Horizon) -> Self {
         let start_version = pages.iter().map(|page| page.start_version).max().unwrap_or(0);
         let horizon = pages.iter().map(|page| page.horizon).fold(horizon, Horizon::merge_horizon);
+        let ref_horizon = pages.iter().map(|page| page.ref_horizon).max().unwrap_or_default();
         let mut entries: Vec<_> = pages.into_iter().flat_map(|page| page.entries).collect();
-        entries.retain(|entry| entry.version >= start_version && !horizon.is_purged(entry));
+        entries.retain(|entry| {
+            entry.version >= start_version && !horizon.is_purged(entry) && !ref_horizon.is_purged(entry)
+        });
         entries.sort_by_key(|entry| Reverse((entry.version, entry.get_priority())));
         let mut merged = Vec::<HistoryEntry>::new();
         for entry in entries {
@@ -151,7 +163,18 @@ impl EntryPage {
             }
         }
         merged.chunk_by_mut(|left, right| left.version == right.version).for_each(<[_]>::reverse);
-        Self { entries: merged, start_version, horizon }
+        Self { entries: merged, start_version, horizon, ref_horizon }
+    }
+}
+
+/// Sets the `new_oid` of each of `entries`, newest first, that has only a vote, if the next known value is the one of
+/// that vote or has the next version. `next` is the version and value that follow them, and afterwards the oldest entry's.
+fn confirm_successors(entries: &mut [HistoryEntry], next: &mut (u64, Option<ObjectId>)) {
+    for entry in entries {
+        let (next_version, next_oid) = std::mem::replace(next, (entry.version, entry.oid));
+        if entry.voted_oid.is_some_and(|oid| oid == next_oid || entry.version + 1 == next_version) {
+            entry.new_oid = Some(next_oid);
+        }
     }
 }
 
@@ -191,7 +214,9 @@ impl Repository {
         limit: usize,
     ) -> Result<HistoryPage> {
         let context = &self.repositories.context;
-        let snapshot = self.read_refs([Selector::Name(name.clone())]).await?;
+        let snapshot = self
+            .read_refs([name.clone(), RefName::from_trusted(VERSION_HORIZON_NAME)].map(Selector::Name))
+            .await?;
         let mut horizon = self.read_horizon().await?;
         let (version, target) = (snapshot.0.get_version(name.as_str()), snapshot.get_ref(name.as_str()));
         let ref_hash = Some(xxh3_64(&encode_value(&(&self.handle.id, name))));
@@ -204,10 +229,13 @@ impl Repository {
         let (repository, change_count) = (self.handle.id.clone(), limit.saturating_add(2));
         let mut request =
             ListEntries { repository, name: name.clone(), end_version: cursor.version, limit: change_count };
-        let (mut entries, mut changes) = (Vec::new(), Vec::new());
+        let (mut entries, mut changes, mut next) = (Vec::new(), Vec::new(), (cursor.version, cursor.oid));
         while changes.len() < change_count && request.end_version > 0 {
-            let page = self.read_majority_page(&request, horizon).await?;
-            let now = context.require_cluster_time().await?;
+            let mut page = self.read_majority_page(&request, horizon).await?;
+            self.remove_orphaned_entries(name, &mut page).await?;
+            confirm_successors(&mut page.entries, &mut next);
+            context.require_expiry_date().await?;
+            let now = context.estimate_cluster_time();
             horizon = horizon.merge_horizon(page.horizon);
             entries.extend(page.entries);
             entries.retain(|entry| is_listed(entry, horizon, now, context.config.retention));
@@ -245,15 +273,34 @@ impl Repository {
             )));
         }
         self.repositories.replicas.open_voting_replica(&self.handle.id).await.map_err(|_| Error::Moved)?;
-        let mut page = EntryPage::merge_pages(pages.into_iter().map(|(_, page)| page).collect(), horizon);
-        let collector = &self.repositories.collector;
-        if collector.has_recent_purge(page.horizon) {
-            let entries = page.entries.iter().map(|entry| (request.name.clone(), entry.clone())).collect();
-            for (_, failed) in collector.select_failed_votes(&self.handle.id, entries).await {
-                page.entries.retain(|entry| entry.version != failed.version);
-            }
+        Ok(EntryPage::merge_pages(pages.into_iter().map(|(_, page)| page).collect(), horizon))
+    }
+
+    /// Removes the entries that three voters lack: those of votes, and all once a purge has relied on that.
+    async fn remove_orphaned_entries(&self, name: &RefName, page: &mut EntryPage) -> Result<()> {
+        let (Repositories { context, collector, .. }, repository) = (&*self.repositories, &self.handle.id);
+        let mut orphaned_versions = Vec::new();
+        if context.uses_running_time() {
+            let purges = Purges::from_registers(&self.handle.get_registers())?;
+            let checks_all = purges.get_partial_purge_id().is_some();
+            let is_candidate =
+                |entry: &&HistoryEntry| entry.had_majority() && (checks_all || entry.new_oid.is_none());
+            let entries: Vec<_> = page.entries.iter().filter(is_candidate).collect();
+            let build_row = |entry: &&HistoryEntry| {
+                (build_key(name, entry.version), encode_entry(entry, RunningTime::default()))
+            };
+            let is_final = |result: &Observations| result.is_orphaned() || result.get_proven_age().is_some();
+            let results =
+                collector.observe_rows(repository, entries.iter().map(build_row).collect(), is_final).await;
+            let orphans = entries.iter().zip(results).filter(|(_, result)| result.is_orphaned());
+            orphaned_versions.extend(orphans.map(|(entry, _)| entry.version));
+        } else if collector.has_recent_purge(page.horizon) {
+            let entries = page.entries.iter().map(|entry| (name.clone(), entry.clone())).collect();
+            let failed_votes = collector.select_failed_votes(repository, entries).await;
+            orphaned_versions.extend(failed_votes.iter().map(|(_, entry)| entry.version));
         }
-        Ok(page)
+        page.entries.retain(|entry| !orphaned_versions.contains(&entry.version));
+        Ok(())
     }
 }
 
@@ -282,14 +329,34 @@ mod tests {
     }
 
     #[test]
+    fn lists_a_confirmed_vote_whatever_its_date() {
+        let build_oid = |number: u8| Some(ObjectId::from([number; 20]));
+        let (accept_time, retention) = (Some(AcceptTime::default()), Duration::from_secs(1));
+        let (cause, now) =
+            (ReplacementCause::Voted { accept_time, voted_oid: build_oid(2) }, SystemTime::now());
+        for (next_version, next_oid, expected) in [(9, 2, true), (4, 7, true), (9, 7, false)] {
+            let mut entries = [HistoryEntry::new(3, build_oid(1), cause, now)];
+            confirm_successors(&mut entries, &mut (next_version, build_oid(next_oid)));
+            let actual = is_listed(&entries[0], Horizon::default(), now, retention);
+            assert_eq!(actual, expected, "next_version={next_version}, next_oid={next_oid}");
+        }
+    }
+
+    #[test]
     fn joins_no_entries_across_a_gap() {
         let build_oid = |version: u64| Some(ObjectId::from([version as u8; 20]));
         let (accept_time, retention) = (Some(AcceptTime::default()), Duration::from_secs(1));
         let now = SystemTime::UNIX_EPOCH + retention;
         // Lagging replicas have only now written these two entries, and all others have expired.
-        let voted = HistoryEntry::new(3, build_oid(3), ReplacementCause::Voted { accept_time }, now);
+        let voted = HistoryEntry::new(
+            3,
+            build_oid(3),
+            ReplacementCause::Voted { accept_time, voted_oid: build_oid(4) },
+            now,
+        );
         let cause = ReplacementCause::Applied { accept_time, new_oid: build_oid(2) };
         let mut entries = vec![voted, HistoryEntry::new(1, build_oid(1), cause, now)];
+        confirm_successors(&mut entries, &mut (5, build_oid(5)));
         entries.retain(|entry| is_listed(entry, Horizon::default(), now, retention));
         let expected =
             RefChange { old_oid: build_oid(1), new_oid: build_oid(2), time: SystemTime::UNIX_EPOCH };

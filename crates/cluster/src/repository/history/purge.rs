@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use refquorum_replication::{Command, Registers, Selector, UpdateOutcome, UpdateRequest, Value, Vote};
+use refquorum_replication::{Command, Guard, Registers, Selector, UpdateOutcome, UpdateRequest, Value, Vote};
 use refquorum_storage::Storage;
 use refquorum_types::{Epoch, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,8 @@ use smallvec::smallvec;
 use super::entries::HistoryEntry;
 use crate::replica_host::register::{ReadRegister, SwapRegister};
 use crate::replica_host::{ReadOptions, read_stored_value};
+use crate::repository::catalog::ROOT_NAME;
+use crate::tables::{Snapshots, find_register};
 use crate::{Error, Repositories, Repository, Result};
 
 /// The register's value has the fields of a [`Horizon`] as big-endian numbers of 64 bits, with the low half of
@@ -29,7 +31,7 @@ const MAX_ATTEMPT_COUNT: usize = 32;
 pub(crate) struct Horizon {
     /// For the entries of disk formats 2 and 3, in which a single clock has set both their times and this one.
     local_time: u64,
-    /// For all other entries.
+    /// For all other entries. Only cluster version 6 raises it.
     cluster_time: u64,
     pub erasure_count: u64,
     /// The purges with a retention of 0. Each removes the entries with a lower count, whatever any clock shows.
@@ -57,6 +59,14 @@ fn convert_to_nanoseconds(time: SystemTime) -> u64 {
     elapsed.as_nanos().try_into().unwrap_or(u64::MAX)
 }
 
+/// With `is_purged`, a part of the request has taken effect before `error`.
+fn convert_error(error: Error, is_purged: bool) -> Error {
+    match is_purged {
+        true => Error::OutcomeUnknown(format!("a part of the history is purged, but {error}")),
+        false => error,
+    }
+}
+
 impl Horizon {
     fn from_data(data: Option<&Bytes>) -> Self {
         let (fields, _) = data.map_or(&[][..], |data| data).as_chunks();
@@ -81,6 +91,11 @@ impl Horizon {
 
     pub fn from_registers(registers: &Registers) -> Self {
         Self::from_value(registers.get_value(HORIZON_NAME))
+    }
+
+    pub fn from_snapshots((handle, copies): Snapshots<'_>) -> Self {
+        let values = copies.iter().map(|copy| find_register(copy, HORIZON_NAME)?.value.as_ref());
+        values.map(Self::from_value).fold(Self::from_registers(&handle.get_registers()), Self::merge_horizon)
     }
 
     pub fn read_stored(storage: &Storage, repository: &RepositoryId) -> io::Result<Self> {
@@ -125,6 +140,11 @@ impl Horizon {
         Duration::from_nanos(self.cluster_time)
     }
 
+    /// Returns the date nearest to `date` that a new entry can have without being purged.
+    pub fn limit_date(self, date: SystemTime) -> SystemTime {
+        date.max(SystemTime::UNIX_EPOCH + self.get_unix_time())
+    }
+
     /// Returns the horizon that a vote may commit.
     pub fn from_vote(vote: &Vote) -> Self {
         // The register is the only write of its transactions.
@@ -157,11 +177,14 @@ impl Repository {
     }
 
     /// Reads all refs. Then makes every replica, also a future one, discard the values that refs lost more than
-    /// `retention` ago, and with `is_erasure` complete an erasure. Returns whether `retention` is shorter than the
-    /// configured one.
+    /// `retention` ago, and with `is_erasure` complete an erasure. Returns whether it has purged the history.
     pub(crate) async fn purge_history(&self, retention: Option<Duration>, is_erasure: bool) -> Result<bool> {
         let (context, replicas) = (&self.repositories.context, &self.repositories.replicas);
-        let retention = retention.filter(|retention| *retention < context.config.retention);
+        let (uses_running_time, max_retention) = (context.uses_running_time(), context.config.retention);
+        // An observed age can be far below the real one, so the regular expiry does not cover a longer retention either.
+        let retention = retention.filter(|retention| {
+            *retention < max_retention || (uses_running_time && !max_retention.is_zero())
+        });
         self.confirm_local_root().await?;
         if retention.is_some() {
             // Every Prepare that follows the new horizon then finds the earlier updates applied.
@@ -172,7 +195,7 @@ impl Repository {
         let read = replicas.read_registers(&self.handle, selectors, ReadOptions::WAITING, Vec::new());
         let registers = read.await.map_err(|error| context.build_no_quorum_error(error))?;
         self.check_root(&registers)?;
-        let mut min_horizon = Horizon::from_registers(&registers);
+        let (mut min_horizon, mut is_purged) = (Horizon::from_registers(&registers), false);
         if retention == Some(Duration::ZERO) {
             // Acceptors compare with the known count, which can exceed that of the register.
             min_horizon.purge_count = min_horizon.purge_count.max(self.handle.purge_count.get_count());
@@ -181,10 +204,14 @@ impl Repository {
             min_horizon = min_horizon.advance_purge_count(group.epoch);
         } else if let Some(retention) = retention {
             context.measure_clocks().await;
-            let now = context.require_confirmed_time().await?;
-            min_horizon = min_horizon.advance_times(now, retention);
+            if uses_running_time {
+                let result = self.purge_old_entries(retention, &mut is_purged).await;
+                result.map_err(|error| convert_error(error, is_purged))?;
+            } else {
+                min_horizon = min_horizon.advance_times(context.require_confirmed_time().await?, retention);
+            }
         }
-        self.raise_horizon(min_horizon, is_erasure).await?;
+        self.raise_horizon(min_horizon, is_erasure).await.map_err(|error| convert_error(error, is_purged))?;
         if retention == Some(Duration::ZERO) {
             // A majority then refuses the Accepts with a lower count, also after restarts.
             self.read_on_majority()
@@ -195,21 +222,36 @@ impl Repository {
     }
 
     async fn raise_horizon(&self, min_horizon: Horizon, is_erasure: bool) -> Result<()> {
-        let replicas = &self.repositories.replicas;
-        for _ in 0..MAX_ATTEMPT_COUNT {
-            let expected = self.handle.get_registers().get_value(HORIZON_NAME).cloned();
-            let old_horizon = Horizon::from_value(expected.as_ref());
+        let build_data = |old: Option<Value>| {
+            let old_horizon = Horizon::from_value(old.as_ref());
             let mut horizon = old_horizon.merge_horizon(min_horizon);
             horizon.erasure_count += u64::from(is_erasure);
-            if horizon == old_horizon {
-                return Ok(());
-            }
-            let (name, new) = (RefName::from_trusted(HORIZON_NAME), Some(Value::Data(horizon.encode_data())));
-            let commands = vec![Command { name, expected, new }];
+            std::future::ready(Ok((horizon != old_horizon).then(|| horizon.encode_data())))
+        };
+        self.update_horizon_register(HORIZON_NAME, build_data).await
+    }
+
+    /// Replaces the value of the register `name` by the result of `build_data`, unless that is `None`.
+    pub(super) async fn update_horizon_register<F: Future<Output = Result<Option<Bytes>>>>(
+        &self,
+        name: &str,
+        build_data: impl Fn(Option<Value>) -> F,
+    ) -> Result<()> {
+        let replicas = &self.repositories.replicas;
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let registers = self.handle.get_registers();
+            self.check_root(&registers)?;
+            let expected = registers.get_value(name).cloned();
+            let Some(data) = build_data(expected.clone()).await? else { return Ok(()) };
+            let commands =
+                vec![Command { name: RefName::from_trusted(name), expected, new: Some(Value::Data(data)) }];
+            let guard =
+                Guard { name: ROOT_NAME.clone(), expected: registers.get_value(ROOT_NAME.as_str()).cloned() };
             self.check_token().await?;
             let authorization = self.build_authorization();
             let request = UpdateRequest {
                 commands,
+                guard: Some(guard),
                 ignores_size_limit: true,
                 authorization,
                 ..UpdateRequest::default()
@@ -236,15 +278,7 @@ mod tests {
     }
 
     fn build_entry(time: SystemTime) -> HistoryEntry {
-        HistoryEntry {
-            version: 1,
-            oid: None,
-            time,
-            next_oid: None,
-            transaction_time: Some(time),
-            new_oid: None,
-            purge_count: 0,
-        }
+        HistoryEntry::new(1, None, refquorum_replication::ReplacementCause::Missed, time)
     }
 
     #[test]

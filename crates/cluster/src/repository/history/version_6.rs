@@ -1,4 +1,4 @@
-//! Finds the entries that only a failed vote keeps beyond a purge with a retention above 0.
+//! Cluster version 6 expires entries by their dates, and finds those that only a failed vote keeps beyond a purge.
 //!
 //! A lagging replica can vote after the replacement of a value, and its entry then has the time of that vote. Any three
 //! voters include a holder of each retained value, so an entry that three voters lack is purged.
@@ -8,12 +8,15 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
-use refquorum_storage::{StateBatch, Storage};
+use refquorum_storage::StateBatch;
 use refquorum_types::{NodeId, QUORUM_SIZE, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 
-use super::entries::{HISTORY_PREFIX, HistoryEntry, build_key, decode_entry, decode_name, scan_entries};
-use super::{Horizon, is_expired};
+use super::entries::{
+    HISTORY_PREFIX, HistoryEntry, build_key, decode_entry, decode_name, find_retained_entry, is_expired,
+};
+use super::{Horizon, Purges};
+use crate::NodeContext;
 use crate::repository::Collector;
 use crate::rpc::{Rpc, RpcResult, Service};
 
@@ -38,12 +41,12 @@ impl Rpc for FindAbsentEntries {
             })
             .await;
         context.storage.wait_until_indexed(position).await;
-        let (storage, horizon) = (context.storage.clone(), Horizon::from_registers(&registers));
+        let (storage, purges) = (context.storage.clone(), Purges::from_registers(&registers)?);
         let is_absent = move |(name, entry): (RefName, HistoryEntry)| {
             // A replica that applies the creation of a ref records the version before that of the transaction.
             let end_version = if entry.oid.is_some() { entry.version + 1 } else { u64::MAX };
             Ok(registers.get_version(name.as_str()) > entry.version
-                && !has_retained_entry(&storage, &handle.id, horizon, &name, &entry, end_version)?)
+                && find_retained_entry(&storage, &handle.id, &purges, &name, &entry, end_version)?.is_none())
         };
         let results =
             context.run_blocking(|| entries.into_iter().map(is_absent).collect::<io::Result<_>>()).await?;
@@ -53,26 +56,16 @@ impl Rpc for FindAbsentEntries {
     }
 }
 
-/// Searches the versions from that of `expected` to below `end_version`.
-pub(super) fn has_retained_entry(
-    storage: &Storage,
-    repository: &RepositoryId,
-    horizon: Horizon,
-    name: &RefName,
-    expected: &HistoryEntry,
-    mut end_version: u64,
-) -> io::Result<bool> {
-    loop {
-        let limit = PAGE_SIZE.min((end_version - expected.version).try_into().unwrap_or(PAGE_SIZE));
-        let entries = scan_entries(storage, repository, name, end_version, limit)?;
-        let is_match = |entry: &HistoryEntry| {
-            entry.version >= expected.version && entry.oid == expected.oid && !horizon.is_purged(entry)
-        };
-        match entries.last() {
-            _ if entries.iter().any(is_match) => return Ok(true),
-            Some(last) if last.version > expected.version => end_version = last.version,
-            _ => return Ok(false),
-        }
+impl HistoryEntry {
+    /// Returns false from cluster version 7 on.
+    pub fn is_expired_by_date(&self, context: &NodeContext, retention: Duration) -> bool {
+        !context.uses_running_time()
+            && is_expired(self.get_retention_start(), context.get_confirmed_time(), retention)
+    }
+
+    /// A transaction can stay undecided for longer than `retention`.
+    pub(super) fn get_retention_start(&self) -> SystemTime {
+        self.get_change_time().max(self.time)
     }
 }
 
@@ -107,7 +100,7 @@ impl Collector {
     }
 
     /// Deletes the local entries that [`Self::select_failed_votes`] returns.
-    pub(crate) async fn prune_failed_votes(self: &Arc<Self>, repository: &RepositoryId) -> io::Result<()> {
+    pub(super) async fn prune_failed_votes(self: &Arc<Self>, repository: &RepositoryId) -> io::Result<()> {
         let (storage, mut start_after) = (&self.context.storage, None::<Vec<u8>>);
         storage.wait_until_indexed(storage.get_last_position()).await;
         let horizon = Horizon::read_stored(storage, repository)?;

@@ -1,0 +1,76 @@
+//! In cluster version 6, each replica measures the retention of a deleted repository by its own time of day.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures_util::future::join_all;
+use refquorum_storage::{StateBatch, Storage};
+use refquorum_types::{NodeId, QUORUM_SIZE, RepositoryId};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{decode_value, encode_value};
+use crate::rpc::{Rpc, RpcResult, Service};
+use crate::tables::keys::DELETION_DATE_KEY;
+use crate::{NodeContext, Repositories};
+
+/// Exists while the local root is that of a retained repository.
+#[derive(Serialize, Deserialize)]
+struct LocalDeletion {
+    /// Tells the deletions of one repository apart.
+    undelete_count: u64,
+    applied_at: SystemTime,
+}
+
+fn read_local_deletion(storage: &Storage, repository: &RepositoryId) -> io::Result<Option<LocalDeletion>> {
+    storage.get_state(repository, DELETION_DATE_KEY)?.map(|bytes| decode_value(&bytes)).transpose()
+}
+
+/// Returns when the retention of `repository` ends by this node's clock, or `None` if it is not retained.
+pub(super) fn read_expiry_time(
+    context: &NodeContext,
+    repository: &RepositoryId,
+) -> io::Result<Option<SystemTime>> {
+    let deletion = read_local_deletion(&context.storage, repository)?;
+    Ok(deletion.map(|deletion| deletion.applied_at + context.config.retention))
+}
+
+pub(super) fn record_deletion(batch: &mut StateBatch, undelete_count: u64, applied_at: SystemTime) {
+    batch.put_key(DELETION_DATE_KEY, &encode_value(&LocalDeletion { undelete_count, applied_at }));
+}
+
+/// Asks whether `retention` has elapsed since the receiver applied a deletion.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct CheckExpiry {
+    repository: RepositoryId,
+    undelete_count: u64,
+}
+
+impl Rpc for CheckExpiry {
+    const PATH: &'static str = "/check-expiry";
+    const TIMEOUT: Duration = Duration::from_millis(500);
+    type Service = Repositories;
+    type Response = bool;
+
+    async fn execute(self, repositories: &Arc<Repositories>, _caller: NodeId) -> RpcResult<bool> {
+        let context = &repositories.context;
+        Ok(read_local_deletion(&context.storage, &self.repository)?.is_some_and(|deletion| {
+            !context.uses_running_time()
+                && deletion.undelete_count == self.undelete_count
+                && deletion.applied_at + context.config.retention <= context.get_system_time()
+        }))
+    }
+}
+
+impl Repositories {
+    pub(super) async fn is_expired_by_dates(
+        self: &Arc<Self>,
+        repository: &RepositoryId,
+        undelete_count: u64,
+    ) -> bool {
+        let request = CheckExpiry { repository: repository.clone(), undelete_count };
+        let voters = self.context.list_coordinators(repository.group);
+        let responses = join_all(voters.map(|node| self.call_node(node, request.clone()))).await;
+        responses.iter().filter(|response| matches!(response, Ok(true))).count() >= QUORUM_SIZE
+    }
+}

@@ -1,0 +1,193 @@
+//! State that each replica derives from the changes of its registers, and keeps on disk until it expires.
+
+pub(crate) mod expiry;
+pub(crate) mod keys;
+mod majority_read;
+pub(crate) mod register_ages;
+
+use std::io;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use refquorum_replication::{Record, Register, Registers, SeatCopy};
+use refquorum_storage::{StateBatch, Storage};
+use refquorum_types::{ObjectId, RepositoryId};
+use serde::{Deserialize, Serialize};
+
+use self::register_ages::RegisterAgeTable;
+use crate::NodeContext;
+use crate::replica_host::ReplicaHandle;
+use crate::repository::history::{HistoryTable, Horizon, Purges};
+use crate::repository::receipt_archive::ReceiptTable;
+use crate::retention::{Observation, RunningTime};
+
+/// A scan starts with this many rows, and doubles their number while it needs all of them.
+const MIN_SCAN_LENGTH: usize = 8;
+
+pub(crate) type Table = &'static dyn DerivedTable;
+
+pub(crate) const TABLES: [Table; 3] = [&HistoryTable, &ReceiptTable, &RegisterAgeTable];
+
+/// A state key and its value.
+pub(crate) type Row = (Vec<u8>, Vec<u8>);
+
+/// The first rows of a range, and the rest of that range.
+pub(crate) type RowPage = (Vec<Row>, Option<RowRange>);
+
+/// A repository with the snapshot of each source of a seat copy, including its votes.
+pub(crate) type Snapshots<'a> = (&'a Arc<ReplicaHandle>, &'a [SeatCopy]);
+
+/// A replica records a row in the log record of a change, so the three voters of a transaction hold its rows, and any
+/// majority includes a holder. A seat copy keeps that true, because it takes the rows of all its sources.
+pub(crate) trait DerivedTable: Sync {
+    /// Returns the entry of [`keys`] that starts the key of each row.
+    fn get_prefix(&self) -> &'static [u8];
+
+    /// Adds the rows for the records of `step` to their `batch`.
+    fn record_step(&self, batch: &mut StateBatch, step: &Step<'_>);
+
+    fn summarize_row(&self, row: &Row) -> io::Result<RowSummary>;
+
+    /// Adds a copied row to `batch`, with `observed_at` in place of the time of its source.
+    fn put_row(
+        &self,
+        batch: &mut StateBatch,
+        row: &Row,
+        observed_at: RunningTime,
+        context: &NodeContext,
+    ) -> io::Result<()>;
+
+    fn delete_row(&self, batch: &mut StateBatch, (key, _): &Row) -> io::Result<()> {
+        batch.delete_key(key);
+        Ok(())
+    }
+
+    /// Returns what `replica` knows of the `row` of another one. Blocks.
+    fn observe_row(&self, replica: &ReplicaView<'_>, row: &Row) -> io::Result<Observation>;
+
+    /// Returns what a seat copy requests from each source. With `is_incremental`, the local rows are complete for this
+    /// seat up to the local registers.
+    fn list_ranges(
+        &self,
+        snapshots: Snapshots<'_>,
+        is_incremental: bool,
+        context: &NodeContext,
+    ) -> Vec<RowRange>;
+
+    /// Returns the rows that the source of `copy` will record for its votes once it has caught up.
+    fn list_voted_rows(
+        &self,
+        _copy: &SeatCopy,
+        _snapshots: Snapshots<'_>,
+        _context: &NodeContext,
+    ) -> Vec<Row> {
+        Vec::new()
+    }
+
+    /// Returns the rows of `range` that a source finds by reading up to `budget` rows, which it subtracts. Blocks.
+    fn scan_rows(&self, storage: &Storage, range: RowRange, budget: &mut usize) -> io::Result<RowPage> {
+        range.scan_rows(storage, budget, |_| Ok(None))
+    }
+
+    /// Returns whether a seat copy stores `copied`, given the `local` row with the same key.
+    fn prefers_copied_row(&self, _copied: &Row, local: Option<&Row>, _purges: &Purges) -> io::Result<bool> {
+        Ok(local.is_none())
+    }
+}
+
+/// Returns the table of a key, or of a key prefix that a peer has sent.
+pub(crate) fn find_table(key: &[u8]) -> io::Result<Table> {
+    let table = TABLES.into_iter().find(|table| key.starts_with(table.get_prefix()));
+    table.ok_or_else(|| io::Error::other(format!("no table has the key \"{}\"", key.escape_ascii())))
+}
+
+/// The records that a replica appends together.
+pub(crate) struct Step<'a> {
+    pub context: &'a NodeContext,
+    pub records: &'a [Record],
+    /// That of the replica.
+    pub purge_count: u128,
+    /// The newest one that the replica has applied or voted for.
+    pub horizon: Horizon,
+}
+
+impl Step<'_> {
+    pub fn get_date(&self) -> SystemTime {
+        self.horizon.limit_date(self.context.estimate_cluster_time())
+    }
+}
+
+pub(crate) struct RowSummary {
+    /// The start of the row's age on the replica that has stored it.
+    pub observed_at: RunningTime,
+    /// The object that the row keeps from collection.
+    pub oid: Option<ObjectId>,
+    /// Whether three replicas have recorded the row, unless its transaction has failed.
+    pub had_majority: bool,
+}
+
+/// A voter whose index has the rows of all changes up to `registers`.
+pub(crate) struct ReplicaView<'a> {
+    pub storage: &'a Storage,
+    pub repository: &'a RepositoryId,
+    pub registers: &'a Registers,
+    pub purges: &'a Purges,
+    pub now: RunningTime,
+}
+
+/// The rows from `min_version` on whose keys start with `prefix` and follow `start_after`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct RowRange {
+    pub repository: RepositoryId,
+    pub prefix: Vec<u8>,
+    pub start_after: Option<Vec<u8>>,
+    pub min_version: u64,
+}
+
+impl RowRange {
+    pub fn from_prefix(repository: &RepositoryId, prefix: Vec<u8>) -> Self {
+        Self { repository: repository.clone(), prefix, start_after: None, min_version: 0 }
+    }
+
+    /// Implements [`DerivedTable::scan_rows`]. `find_skip_key` excludes a row by returning the key after which to continue.
+    pub fn scan_rows(
+        mut self,
+        storage: &Storage,
+        budget: &mut usize,
+        find_skip_key: impl Fn(&Row) -> io::Result<Option<Vec<u8>>>,
+    ) -> io::Result<RowPage> {
+        let (mut rows, mut length) = (Vec::new(), MIN_SCAN_LENGTH);
+        while *budget > 0 {
+            length = length.min(*budget);
+            let page =
+                storage.scan_state(&self.repository, &self.prefix, self.start_after.as_deref(), length)?;
+            let is_last = page.len() < length;
+            (*budget, length) = (*budget - page.len(), length * 2);
+            for row in page {
+                if let Some(key) = find_skip_key(&row)? {
+                    (self.start_after, length) = (Some(key), MIN_SCAN_LENGTH);
+                } else {
+                    self.start_after = Some(row.0.clone());
+                    rows.push(row);
+                }
+            }
+            if is_last {
+                return Ok((rows, None));
+            }
+        }
+        Ok((rows, Some(self)))
+    }
+}
+
+pub(crate) fn find_register<'a>(copy: &'a SeatCopy, name: &str) -> Option<&'a Register> {
+    let index = copy.registers.binary_search_by(|(other, _)| other.as_str().cmp(name)).ok()?;
+    Some(&copy.registers[index].1)
+}
+
+/// Returns the register `name` as the import of `snapshots` leaves it.
+pub(crate) fn find_newest_register((handle, copies): Snapshots<'_>, name: &str) -> Option<Register> {
+    let local = handle.get_registers();
+    let registers =
+        copies.iter().filter_map(|copy| find_register(copy, name)).chain(local.get_register(name));
+    registers.max_by_key(|register| register.version).cloned()
+}

@@ -1,0 +1,183 @@
+//! The ages of the register values that expire: the root of a deleted repository, and the receipts of a ref.
+//!
+//! A key has the name and a hash of the value, so a row never applies to a later value. The row that a seat copy has
+//! stored takes precedence over the one that the import of the register then records. A value without a row precedes
+//! cluster version 7.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use refquorum_replication::{Record, Value};
+use refquorum_storage::{StateBatch, Storage};
+use refquorum_types::{QUORUM_SIZE, RefName, RepositoryId};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::keys::REGISTER_AGE_PREFIX;
+use super::{
+    DerivedTable, ReplicaView, Row, RowPage, RowRange, RowSummary, Snapshots, Step, find_newest_register,
+};
+use crate::NodeContext;
+use crate::encoding::{decode_value, encode_value};
+use crate::replica_host::read_stored_value;
+use crate::repository::Collector;
+use crate::repository::catalog::ROOT_NAME;
+use crate::repository::catalog::expiry::is_retained_root;
+use crate::repository::receipts::RECEIPT_PREFIX;
+use crate::retention::{Observation, Observations, RunningTime};
+
+const COPIED_SUFFIX: u8 = 0;
+const RECORDED_SUFFIX: u8 = 1;
+
+pub(crate) struct RegisterAgeTable;
+
+fn has_age(name: &RefName, value: &Value) -> bool {
+    name.as_str().starts_with(RECEIPT_PREFIX) || (*name == *ROOT_NAME && is_retained_root(value))
+}
+
+fn build_key_prefix(name: &RefName, value: &Value) -> Vec<u8> {
+    let hash = xxh3_128(value.get_data().map_or(&[], |data| data));
+    [REGISTER_AGE_PREFIX, name.as_str().as_bytes(), b"\0", &hash.to_be_bytes()].concat()
+}
+
+fn build_key(key_prefix: &[u8], suffix: u8) -> Vec<u8> {
+    [key_prefix, &[suffix]].concat()
+}
+
+/// Returns the register's name, and `key` without its suffix.
+fn decode_key(key: &[u8]) -> io::Result<(RefName, &[u8])> {
+    let name = key[REGISTER_AGE_PREFIX.len()..].split(|byte| *byte == 0).next().unwrap_or_default();
+    Ok((RefName::from_trusted(str::from_utf8(name).map_err(io::Error::other)?), &key[..key.len() - 1]))
+}
+
+/// Returns when this replica has stored `value`, provided that the indexed register has it before and after the call.
+pub(crate) fn read_start_time(
+    storage: &Storage,
+    repository: &RepositoryId,
+    name: &RefName,
+    value: &Value,
+) -> io::Result<RunningTime> {
+    let rows = storage.scan_state(repository, &build_key_prefix(name, value), None, 1)?;
+    rows.first().map_or(Ok(RunningTime::default()), |(_, time)| decode_value(time))
+}
+
+impl DerivedTable for RegisterAgeTable {
+    fn get_prefix(&self) -> &'static [u8] {
+        REGISTER_AGE_PREFIX
+    }
+
+    fn record_step(&self, batch: &mut StateBatch, step: &Step<'_>) {
+        for record in step.records {
+            let Record::Register { name, old, new } = record else { continue };
+            let [old, new] = [old, new]
+                .map(|stored| stored.as_ref()?.register.value.as_ref().filter(|value| has_age(name, value)));
+            if old == new || !step.context.uses_running_time() {
+                continue;
+            }
+            if let Some(key_prefix) = old.map(|old| build_key_prefix(name, old)) {
+                batch.delete_key(&build_key(&key_prefix, COPIED_SUFFIX));
+                batch.delete_key(&build_key(&key_prefix, RECORDED_SUFFIX));
+            }
+            if let Some(new) = new {
+                let key = build_key(&build_key_prefix(name, new), RECORDED_SUFFIX);
+                batch.put_key(&key, &encode_value(&step.context.get_running_time()));
+            }
+        }
+    }
+
+    fn summarize_row(&self, (_, time): &Row) -> io::Result<RowSummary> {
+        Ok(RowSummary { observed_at: decode_value(time)?, oid: None, had_majority: false })
+    }
+
+    fn put_row(
+        &self,
+        batch: &mut StateBatch,
+        (key, _): &Row,
+        observed_at: RunningTime,
+        context: &NodeContext,
+    ) -> io::Result<()> {
+        batch.put_key(key, &encode_value(&observed_at));
+        if decode_key(key)?.0 == *ROOT_NAME {
+            batch.schedule_collection(context.compute_expiry_time(observed_at));
+        }
+        Ok(())
+    }
+
+    fn observe_row(&self, replica: &ReplicaView<'_>, (key, _): &Row) -> io::Result<Observation> {
+        let (name, key_prefix) = decode_key(key)?;
+        let start_time = read_current_start_time(replica.storage, replica.repository, &name, key_prefix)?;
+        Ok(start_time.map_or(Observation::Unknown, |time| Observation::Age(time.compute_age(replica.now))))
+    }
+
+    fn list_ranges(&self, snapshots: Snapshots<'_>, _is_incremental: bool, _: &NodeContext) -> Vec<RowRange> {
+        let (handle, copies) = snapshots;
+        let (local, registers) = (handle.get_registers(), copies.iter().flat_map(|copy| &copy.registers));
+        let names: BTreeSet<_> = registers
+            .filter_map(|(name, register)| has_age(name, register.value.as_ref()?).then_some(name))
+            .collect();
+        let build_range = |name: &RefName| {
+            let value = find_newest_register(snapshots, name.as_str())?.value?;
+            let key = build_key(&build_key_prefix(name, &value), COPIED_SUFFIX);
+            (has_age(name, &value) && local.get_value(name.as_str()) != Some(&value))
+                .then(|| RowRange::from_prefix(&handle.id, key))
+        };
+        names.into_iter().filter_map(build_range).collect()
+    }
+
+    /// A range is the key of one copied row. The source derives it, because it may have another row or none.
+    fn scan_rows(&self, storage: &Storage, range: RowRange, _budget: &mut usize) -> io::Result<RowPage> {
+        let (name, key_prefix) = decode_key(&range.prefix)?;
+        let start_time = read_current_start_time(storage, &range.repository, &name, key_prefix)?;
+        Ok((Vec::from_iter(start_time.map(|time| (range.prefix, encode_value(&time)))), None))
+    }
+}
+
+/// Returns `None` unless the indexed register has the value of `key_prefix`.
+fn read_current_start_time(
+    storage: &Storage,
+    repository: &RepositoryId,
+    name: &RefName,
+    key_prefix: &[u8],
+) -> io::Result<Option<RunningTime>> {
+    let value = read_stored_value(storage, repository, name)?;
+    let Some(value) = value.filter(|value| build_key_prefix(name, value) == key_prefix) else {
+        return Ok(None);
+    };
+    let start_time = read_start_time(storage, repository, name, &value)?;
+    // A concurrent change of the register deletes its rows.
+    Ok((read_stored_value(storage, repository, name)? == Some(value)).then_some(start_time))
+}
+
+impl Collector {
+    /// Deletes the rows of a seat copy whose values the replica has not imported.
+    pub(crate) async fn prune_register_ages(&self, repository: &RepositoryId) -> io::Result<()> {
+        let (storage, id) = (self.context.storage.clone(), repository.clone());
+        let is_outdated = move |(key, _): &Row| {
+            let (name, key_prefix) = decode_key(key)?;
+            Ok(key.ends_with(&[COPIED_SUFFIX])
+                && read_current_start_time(&storage, &id, &name, key_prefix)?.is_none())
+        };
+        self.delete_selected_rows(repository, &RegisterAgeTable, is_outdated).await
+    }
+
+    /// Returns those of `registers` whose values three replicas have each had for `retention`.
+    pub(crate) async fn select_expired_registers(
+        self: &Arc<Self>,
+        repository: &RepositoryId,
+        mut registers: Vec<(RefName, Value)>,
+        retention: Duration,
+    ) -> Vec<(RefName, Value)> {
+        let build_row =
+            |(name, value): &_| (build_key(&build_key_prefix(name, value), COPIED_SUFFIX), Vec::new());
+        let is_final = |result: &Observations| {
+            let is_young =
+                |observation: &&_| matches!(observation, Observation::Age(age) if *age < retention);
+            result.has_proven_age(retention) || result.0.iter().filter(is_young).count() >= QUORUM_SIZE
+        };
+        let rows = registers.iter().map(build_row).collect();
+        let mut results = self.observe_rows(repository, rows, is_final).await.into_iter();
+        registers.retain(|_| results.next().is_some_and(|result| result.has_proven_age(retention)));
+        registers
+    }
+}
