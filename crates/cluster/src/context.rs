@@ -25,6 +25,7 @@ use crate::environment::{BlockingPool, Environment, Executor, PeerNetwork, TaskH
 use crate::membership::Membership;
 use crate::membership::relays::PeerConnectivity;
 use crate::replica_host::incomplete_replicas::IncompleteReplicas;
+use crate::retention::RunningClock;
 use crate::{Error, Result, StartError};
 
 pub(crate) const BALLOT_CEILING_KEY: &[u8] = b"ballot_ceiling";
@@ -67,6 +68,7 @@ pub struct NodeContext {
     pub(crate) incomplete_replicas: IncompleteReplicas,
     pub(crate) ballot_clock: BallotClock,
     pub(crate) cluster_clock: ClusterClock,
+    pub(crate) running_clock: RunningClock,
     pub(crate) counters: Counters,
     pub(crate) started_at: Instant,
     generation: u64,
@@ -97,6 +99,7 @@ impl NodeContext {
             memory_budget: MemoryBudget::new(config.limits.memory_budget),
             diverged_names: DivergedNames::load_stored(&storage)?,
             incomplete_replicas: IncompleteReplicas::load_stored(storage.clone())?,
+            running_clock: RunningClock::load_stored(&storage)?,
             config,
             node_id,
             environment,

@@ -22,8 +22,10 @@ mod proxy;
 mod recovery;
 mod replica_host;
 mod repository;
+mod retention;
 mod rpc;
 mod seat_copy;
+mod tables;
 #[cfg(test)]
 mod test_network;
 #[cfg(test)]

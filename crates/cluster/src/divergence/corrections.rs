@@ -11,7 +11,7 @@ use refquorum_types::{NodeId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use super::Divergences;
-use crate::repository::history::Horizon;
+use crate::repository::history::Purges;
 use crate::repository::history::entries::{HistoryEntry, build_key, encode_entry};
 use crate::rpc::{Rpc, RpcResult, Service};
 
@@ -56,10 +56,10 @@ impl Rpc for StoreCorrections {
         let (Self(repository, mut corrections), context) = (self, service.get_context());
         let (handle, storage) = (service.replicas.open_voting_replica(&repository).await?, &context.storage);
         let registers = handle.get_registers().clone();
-        let horizon = Horizon::from_registers(&registers);
+        let purges = Purges::from_registers(&registers)?;
         // A replica that has not passed the version needs the key for its own value.
         corrections.retain(|(name, entry)| {
-            registers.get_version(name.as_str()) > entry.version && !horizon.is_purged(entry)
+            registers.get_version(name.as_str()) > entry.version && !purges.is_purged(name, entry)
         });
         let oids: Vec<_> = corrections.iter().filter_map(|(_, entry)| entry.oid).collect();
         let mut pins = vec![handle.objects.pin_objects(&oids)?];
@@ -77,7 +77,7 @@ impl Rpc for StoreCorrections {
         for (name, entry) in &corrections {
             let key = build_key(name, entry.version);
             if storage.get_state(&repository, &key)?.is_none() {
-                batch.put_key(&key, &encode_entry(entry));
+                batch.put_key(&key, &encode_entry(entry, context.get_running_time()));
                 batch.schedule_collection(entry.time + context.config.retention);
             }
         }

@@ -18,9 +18,8 @@ use crate::encoding::{decode_value, encode_value};
 use crate::replica_host::ReplicaHandle;
 use crate::repository::history::has_history;
 use crate::rpc::{RpcResult, Service};
+use crate::tables::keys::UNATTRIBUTED_WRITE_PREFIX as RECORD_PREFIX;
 
-/// Followed by a name. The value is that name with the version of the other side.
-const RECORD_PREFIX: &[u8] = b"unattributed/";
 const MAX_RECORD_BATCH_LENGTH: usize = 1024;
 
 /// Returns the names and versions that `own` lacks, and that precede a diverged register in one of `copies`.

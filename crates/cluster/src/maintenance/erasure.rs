@@ -29,6 +29,7 @@ use crate::repository::catalog::{ROOT_NAME, is_deletion_marker};
 use crate::repository::history::fallback_values::FindRetainedValues;
 use crate::repository::history::{FindAbsentEntries, HORIZON_NAME, Horizon};
 use crate::rpc::{Router, Rpc, RpcResult, Service};
+use crate::tables::keys::{COLLECTED_COUNT_KEY, ERASED_COUNT_KEY};
 use crate::{Error, NodeContext, Repository, Result};
 
 /// How long a node waits to vote in a group whose data it holds, or to have removed that data.
@@ -40,9 +41,6 @@ const READER_TIMEOUT: Duration = Duration::from_mins(5);
 const OFFER_TIMEOUT: Duration = Duration::from_secs(5);
 const COLLECTION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// The state keys of the erasure counts up to which a replica has removed the objects, and has erased their bytes.
-const COLLECTED_COUNT_KEY: &[u8] = b"erasure/collected";
-const ERASED_COUNT_KEY: &[u8] = b"erasure/erased";
 /// This metadata key exists once [`Collector::repeat_earlier_purges`] is complete.
 const REPEATED_PURGES_KEY: &[u8] = b"earlier_purges_are_repeated";
 const PURGE_RETRY_DELAY: Duration = Duration::from_mins(1);
@@ -115,6 +113,7 @@ impl Service for Collector {
 
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
         router.add_rpc::<EraseGarbage>(self);
+        router.add_rpc::<crate::tables::expiry::ObserveRows>(self);
         router.add_rpc::<FindAbsentEntries>(self);
         router.add_rpc::<FindRetainedValues>(self);
     }

@@ -189,8 +189,9 @@ impl Service for MembershipDriver {
         router.add_rpc::<crate::recovery::excluded_data::CompareRefs>(self);
         router.add_rpc::<crate::recovery::excluded_history::FindKnownEntries>(self);
         router.add_rpc::<founding::PromiseFounding>(self);
-        router.add_rpc::<crate::seat_copy::history_copy::ExportHistory>(self);
-        router.add_rpc::<crate::seat_copy::receipt_copy::ExportReceipts>(self);
+        router.add_rpc::<crate::seat_copy::table_copy::ExportRows>(self);
+        router.add_rpc::<crate::seat_copy::version_6::ExportHistory>(self);
+        router.add_rpc::<crate::seat_copy::version_6::ExportReceipts>(self);
         router.add_rpc::<crate::recovery::command::ListOccupancies>(self);
         router.add_rpc::<registration::RegisterNode>(self);
         router.add_rpc::<crate::recovery::restart::AcceptRestart>(self);

@@ -21,7 +21,7 @@ use crate::encoding::encode_value;
 use crate::node::peer::PeerEndpoint;
 use crate::repository::history::entries::{HistoryEntry, build_key, encode_entry};
 use crate::rpc::Rpc;
-use crate::seat_copy::history_copy::ExportHistory;
+use crate::seat_copy::table_copy::ExportRows;
 use crate::test_network::{PendingFailures, start_faulty_node};
 use crate::test_node::TestNode;
 
@@ -184,7 +184,7 @@ async fn votes_for_an_intact_repository_after_a_copy_with_failed_requests() {
         node.store_register(&REPOSITORY, "refs/heads/main", vec![1]).await;
     }
     // The import of the batch fails, and then two imports of the repository alone.
-    failures.lock().extend([ExportHistory::PATH; 3]);
+    failures.lock().extend([ExportRows::PATH; 3]);
     let mut view_changes = context.membership.view_changes.subscribe();
     let mark = context.membership.marks.get_mark(storage_id);
     driver.update_state(move |state| state.handle_rollback(&mark, !storage_id)).await;
@@ -231,7 +231,7 @@ async fn copies_the_history_of_equal_replicas_into_the_data_of_an_earlier_releas
     for node in &nodes[1..] {
         let (storage, mut batch) = (&node.cluster.context.storage, StateBatch::new());
         let entry = HistoryEntry::new(0, None, ReplacementCause::Missed, context.get_system_time());
-        batch.put_key(&build_key(&name, 0), &encode_entry(&entry));
+        batch.put_key(&build_key(&name, 0), &encode_entry(&entry, context.get_running_time()));
         storage.wait_until_indexed(storage.append_batch(&REPOSITORY, batch)).await;
     }
     let (node_id, storage_id) = (context.node_id, !context.membership.get_storage_id());

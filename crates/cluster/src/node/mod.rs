@@ -119,6 +119,7 @@ impl Cluster {
         cluster.context.transport.start_serving(Arc::new(PeerEndpoint(cluster.clone())));
         cluster.membership.start_tasks();
         cluster.context.spawn_task(cluster.context.clone().run_clock_measurements());
+        cluster.context.spawn_task(cluster.context.clone().run_running_time_log());
         cluster.transfer.start_tasks();
         cluster.anti_entropy.start_tasks();
         cluster.repositories.start_tasks();
@@ -134,6 +135,7 @@ impl Cluster {
     /// Closes the peer connections and checkpoints the storage. The process exits afterwards.
     pub async fn stop_node(&self) {
         self.context.transport.shutdown().await;
+        self.context.log_running_time();
         let storage = self.context.storage.clone();
         self.context.run_blocking(move || storage.close_storage()).await;
     }

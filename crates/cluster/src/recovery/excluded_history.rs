@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use super::excluded_data::BundleRefs;
 use crate::membership::MembershipDriver;
+use crate::repository::history::Purges;
 use crate::repository::history::entries::{
     HISTORY_PREFIX, HistoryEntry, decode_entry, decode_name, scan_entries,
 };
-use crate::repository::history::{Horizon, is_expired};
 use crate::rpc::{Rpc, RpcResult, Service};
 
 const PAGE_LENGTH: usize = 4096;
@@ -30,11 +30,11 @@ impl Rpc for FindKnownEntries {
     async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Vec<bool>> {
         let (Self(repository, entries), storage) = (self, driver.context.storage.clone());
         let find_entries = move || {
-            let horizon = Horizon::read_stored(&storage, &repository)?;
+            let purges = Purges::read_stored(&storage, &repository)?;
             let is_known = |(name, entry): (RefName, HistoryEntry)| {
                 // A version can have an entry of version 0.1.0 beside a later one.
                 let own_entries = scan_entries(&storage, &repository, &name, entry.version + 1, 2)?;
-                Ok(horizon.is_purged(&entry) || own_entries.iter().any(|own| own.oid == entry.oid))
+                Ok(purges.is_purged(&name, &entry) || own_entries.iter().any(|own| own.oid == entry.oid))
             };
             entries.into_iter().map(is_known).collect::<io::Result<_>>()
         };
@@ -50,11 +50,11 @@ impl MembershipDriver {
         member: Option<NodeId>,
     ) -> RpcResult<BundleRefs> {
         let (context, mut refs, mut start_after) = (&self.context, Vec::new(), None::<Vec<u8>>);
-        let (horizon, now) =
-            (Horizon::read_stored(&context.storage, repository)?, context.estimate_cluster_time());
-        let is_retained = |entry: &HistoryEntry| {
-            !horizon.is_purged(entry)
-                && !is_expired(entry.get_retention_start(), now, context.config.retention)
+        let (purges, now) = (Purges::read_stored(&context.storage, repository)?, context.get_running_time());
+        let is_retained = |name: &RefName, entry: &HistoryEntry| {
+            !purges.is_purged(name, entry)
+                && !entry.is_expired_by_date(context, context.config.retention)
+                && entry.observed_at.compute_age(now) < context.config.retention
         };
         loop {
             let (storage, id) = (context.storage.clone(), repository.clone());
@@ -63,7 +63,7 @@ impl MembershipDriver {
             let mut page = context.run_blocking(scan_page).await?;
             let entries = page.iter().map(|(key, value)| Ok((decode_name(key)?, decode_entry(key, value)?)));
             let mut entries: Vec<_> = entries.collect::<io::Result<_>>()?;
-            entries.retain(|(_, entry)| entry.oid.is_some() && is_retained(entry));
+            entries.retain(|(name, entry)| entry.oid.is_some() && is_retained(name, entry));
             if let Some(member) = member.filter(|_| !entries.is_empty()) {
                 let request = FindKnownEntries(repository.clone(), entries.clone());
                 let mut results = self.call_node(member, request).await?.into_iter();

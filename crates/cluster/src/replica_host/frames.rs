@@ -128,7 +128,7 @@ impl ReplicaHost {
         let Envelope { epoch, message, revocation_version, erasure_count, .. } = envelope;
         self.observe_revocation_version(sender, revocation_version);
         // Each Accept has the cluster time of its coordinator, and needs promises, which it requests again.
-        if matches!(message, Message::Promise(_)) && !self.context.has_cluster_time() {
+        if matches!(message, Message::Promise(_)) && !self.context.may_date_changes() {
             return;
         }
         let objects = if attachment.is_empty() {

@@ -9,7 +9,7 @@ use refquorum_types::{GroupId, NodeId, RefName, RepositoryId, RepositoryKey};
 use super::ReplicaHost;
 use crate::NodeContext;
 use crate::repository::catalog::is_deletion_marker;
-use crate::repository::history::HORIZON_NAME;
+use crate::repository::history::{HORIZON_NAME, VERSION_HORIZON_NAME};
 
 /// A write takes this multiple of its register's size, for the vote, the register and the history in log and index.
 const WRITE_AMPLIFICATION: u64 = 4;
@@ -41,7 +41,8 @@ impl RegisterChange {
             let kind = match (&repository.key, value) {
                 (RepositoryKey::Git { .. }, Some(Value::Object(_))) => ChangeKind::Growth,
                 (RepositoryKey::Git { .. }, _)
-                    if name.as_str() == HORIZON_NAME || is_deletion_marker(name, value) =>
+                    if matches!(name.as_str(), HORIZON_NAME | VERSION_HORIZON_NAME)
+                        || is_deletion_marker(name, value) =>
                 {
                     ChangeKind::Essential
                 }

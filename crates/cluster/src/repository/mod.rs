@@ -10,7 +10,8 @@ mod inspection;
 mod listing;
 mod reads;
 pub(crate) mod receipt_archive;
-mod receipts;
+mod receipt_expiry;
+pub(crate) mod receipts;
 mod snapshot;
 mod unshallowed_commits;
 mod update;
@@ -75,6 +76,8 @@ impl Service for Repositories {
         router.add_rpc::<inspection::InspectReplica>(self);
         router.add_rpc::<listing::ListNames>(self);
         router.add_rpc::<receipt_archive::FindReceipt>(self);
+        router.add_rpc::<history::DeletePurgedEntries>(self);
+        router.add_rpc::<history::ListPurgeCandidates>(self);
         router.add_rpc::<history::FindObjects>(self);
         router.add_rpc::<history::ListEntries>(self);
         router.add_rpc::<history::ReadDurably>(self);

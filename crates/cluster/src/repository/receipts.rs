@@ -15,7 +15,7 @@ use crate::encoding::{decode_for_update, decode_value, encode_value};
 use crate::{RefError, RefUpdate, Repository, Result};
 
 /// No ref is in this directory, because a component of a ref name cannot start with a period.
-const RECEIPT_PREFIX: &str = "refs/.receipts/";
+pub(crate) const RECEIPT_PREFIX: &str = "refs/.receipts/";
 const MAX_RECEIPTS_PER_REF: usize = 32;
 pub(super) const RECEIPT_RETENTION: Duration = Duration::from_hours(24);
 /// The creation of a register deletes the expired ones among this many others, in round-robin order, which
@@ -127,32 +127,22 @@ fn iterate_registers<'a>(
     following.chain(preceding).filter_map(|(name, register)| Some((name, register.value.as_ref()?)))
 }
 
-/// Returns the commands that add `receipt` to the register `name`, whose value is `expected`. A creation also
-/// deletes the expired ones among the first of `other_registers`.
-fn build_commands<'a>(
+/// Returns the command that adds `receipt` to the register `name`, whose value is `expected`.
+fn build_command(
     name: &RefName,
     expected: Option<&Value>,
-    other_registers: impl Iterator<Item = (&'a RefName, &'a Value)>,
     receipt: Receipt,
     now: SystemTime,
-) -> Result<Vec<Command>> {
-    let (mut commands, mut receipts) = (Vec::new(), vec![receipt]);
+) -> Result<Command> {
+    let mut receipts = vec![receipt];
     if let Some(data) = expected.and_then(Value::get_data) {
         receipts.extend(decode_for_update::<Vec<Receipt>>(data)?);
         receipts[0].max_parent_time = receipts.iter().map(Receipt::get_max_parent_time).max();
-    } else {
-        for (name, value) in other_registers.take(SWEPT_REGISTER_COUNT) {
-            commands.extend(build_expiry_command(name, value, now)?);
-        }
     }
     receipts.retain(|other| !other.is_expired(now));
     receipts.truncate(MAX_RECEIPTS_PER_REF);
-    commands.push(Command {
-        name: name.clone(),
-        expected: expected.cloned(),
-        new: Some(Value::Data(encode_value(&receipts).into())),
-    });
-    Ok(commands)
+    let new = Some(Value::Data(encode_value(&receipts).into()));
+    Ok(Command { name: name.clone(), expected: expected.cloned(), new })
 }
 
 /// Returns the result of an update, given that of its ref and then those of the registers of receipts. `None`
@@ -193,8 +183,7 @@ impl Repository {
         BuiltCommit { oid, tree, parent_time, pack }: BuiltCommit,
         digest: RequestDigest,
     ) -> Result<Result<Option<ObjectId>, RefError>> {
-        // This time expires other receipts, so three clocks must have reached it.
-        let now = self.repositories.context.require_confirmed_time().await?;
+        let now = self.repositories.context.require_expiry_date().await?;
         // The barrier reveals a suspension of this node, which would date the receipt too early.
         self.confirm_root().await?;
         let time = self.repositories.context.estimate_cluster_time();
@@ -207,7 +196,7 @@ impl Repository {
                 return Ok(Err(RefError::Duplicate));
             }
             let oldest_receipt = find_next_eviction(&name, registers.get_value(name.as_str()));
-            if oldest_receipt.is_some_and(|oldest| oldest.may_cover_request(parent_time, now))
+            if oldest_receipt.is_some_and(|oldest| oldest.may_cover_request(parent_time, time))
                 && let Some(earlier) = Box::pin(self.find_any_receipt(&update.name, digest)).await?
             {
                 // The caller's check of the token needs a current revocation list.
@@ -217,13 +206,17 @@ impl Repository {
             if let Some(error) = rejection {
                 return Ok(Err(error));
             }
-            let commands = {
+            let (expected, mut others) = (registers.get_value(name.as_str()), Vec::new());
+            if expected.is_none() {
                 let mut cursor = self.handle.admission.sweep_cursor.lock();
                 let start = cursor.clone().unwrap_or_else(|| name.clone());
-                let others = iterate_registers(&registers, &start)
-                    .inspect(|(name, _)| *cursor = Some((*name).clone()));
-                build_commands(&name, registers.get_value(name.as_str()), others, receipt, now)?
-            };
+                for (name, value) in iterate_registers(&registers, &start).take(SWEPT_REGISTER_COUNT) {
+                    others.push((cursor.insert(name.clone()).clone(), value.clone()));
+                }
+            }
+            let mut commands =
+                Box::pin(self.repositories.select_expired_receipts(&self.handle.id, others)).await?;
+            commands.push(build_command(&name, expected, receipt, now)?);
             // A lagging replica may receive the hashed register only when the update makes it catch up.
             let hashed_name = build_hashed_name(&update.name);
             let guard =
@@ -260,8 +253,10 @@ mod tests {
         if decode_receipts(registers.get(&name)).unwrap().iter().any(|other| other.digest == digest) {
             return false;
         }
-        let commands =
-            build_commands(&name, registers.get(&name), registers.iter(), receipt, receipt.time).unwrap();
+        let others = registers.iter().filter(|_| !registers.contains_key(&name));
+        let mut commands: Vec<_> =
+            others.filter_map(|(name, value)| build_expiry_command(name, value, time).unwrap()).collect();
+        commands.push(build_command(&name, registers.get(&name), receipt, time).unwrap());
         for Command { name, expected, new } in commands {
             assert_eq!(registers.remove(&name), expected);
             registers.extend(new.map(|value| (name, value)));
@@ -345,18 +340,19 @@ mod tests {
             crate::Cluster::start_node(config).await.unwrap()
         })
         .await;
-        let mut repository = create_repository(&nodes[0]).await;
-        repository.set_write_prefixes(["refs/heads/a/".into()].iter());
+        let mut replicas = TestNode::create_repository(&nodes).await;
+        replicas[0].set_write_prefixes(["refs/heads/a/".into()].iter());
         let (now, full) = (SystemTime::now(), Err(RefError::ScopeFull { max_size: (8 << 20) / 100 }));
         for (index, time, expected) in
-            [(0, now - RECEIPT_RETENTION, Ok(())), (1, now, Ok(())), (2, now, full)]
+            [(0, now - RECEIPT_RETENTION, Ok(())), (1, now - RECEIPT_RETENTION, Ok(())), (2, now, full)]
         {
             let name = build_register_name(&RefName::from_trusted(&format!("refs/heads/a/{index}")));
             assert_eq!(
-                run_command(&repository, build_creation(name, 50_000, time), None).await,
+                run_command(&replicas[0], build_creation(name, 50_000, time), None).await,
                 expected,
                 "index={index}"
             );
+            crate::retention::tests::set_row_ages(&replicas[..3 - index], RECEIPT_RETENTION).await;
         }
     }
 

@@ -88,7 +88,7 @@ fn source_whose_own_merge_fails_once_remains_an_input_of_the_recovery() {
         let oid = simulation.leave_last_push_on_east_1().await?;
         simulation.start_nodes(&["east-1"]);
         sleep(REACTION_TIME).await;
-        simulation.network.blocked_requests.lock().push((NodeId::from_name("east-1"), "/export-history"));
+        simulation.network.blocked_requests.lock().push((NodeId::from_name("east-1"), "/export-rows"));
         simulation.run_recovery("west-2", &[]).await;
         let has_skipped_repository = |status: &ClusterStatus| {
             find_node(status, "west-2")

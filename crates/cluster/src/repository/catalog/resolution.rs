@@ -13,7 +13,7 @@ use crate::{Error, Repositories, Result};
 pub(super) struct ObservedRoot {
     pub repository: RepositoryId,
     pub value: Root,
-    bytes: Option<Bytes>,
+    pub bytes: Option<Bytes>,
 }
 
 /// An entry and the root of its repository, read in that order.

@@ -446,7 +446,7 @@ impl<'a> Push<'a> {
         if self.commands.is_empty() {
             return Ok(());
         }
-        context.require_cluster_time().await?;
+        context.require_expiry_date().await?;
         let growth = self.commands.iter().map(|(_, command)| command.compute_max_growth()).sum();
         let permit = self.repository.admit_update(self.size, growth).await?;
         self.check_scope_limit().await?;

@@ -1,7 +1,6 @@
 //! Keeps the refs of one token, and their receipts, from using up `max_refs_size` for all others.
 
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use refquorum_replication::{
     Command, Registers, UpdateOutcome, UpdateRequest, compute_max_data_size, estimate_size,
@@ -10,7 +9,7 @@ use refquorum_types::RefName;
 
 use super::large_updates::MAX_SMALL_SIZE;
 use super::{Push, RefError, build_guarded_request};
-use crate::repository::receipts::{build_expiry_command, build_register_prefix};
+use crate::repository::receipts::build_register_prefix;
 use crate::{Error, Repository, Result};
 
 /// Tokens for a whole namespace leave `max_refs_size` divided by this to all others. The rest exceeds the size
@@ -46,27 +45,6 @@ fn measure_scope(registers: &Registers, prefixes: &[Arc<str>], max_size: usize) 
     Some(usage)
 }
 
-/// Returns one small transaction's deletions of expired receipts under `prefixes`.
-fn list_expiry_commands(
-    registers: &Registers,
-    prefixes: &[Arc<str>],
-    now: SystemTime,
-) -> Result<Vec<Command>> {
-    let (mut commands, mut size) = (Vec::new(), 0);
-    for (name, register) in prefixes.iter().flat_map(|prefix| registers.iterate_prefix(prefix)) {
-        if let Some(value) = &register.value
-            && let Some(command) = build_expiry_command(name, value, now)?
-        {
-            size += estimate_size(name, None);
-            if size > MAX_SMALL_SIZE {
-                break;
-            }
-            commands.push(command);
-        }
-    }
-    Ok(commands)
-}
-
 impl Repository {
     /// Applies `max_scope_percent` to the refs under `prefixes`, which the request's token may write, and to their
     /// receipts. A prefix of a whole namespace, such as `refs/heads/`, only has to leave a reserve.
@@ -100,12 +78,20 @@ impl Repository {
     /// Deletes some of the expired receipts under `prefixes`, and returns whether there were any.
     async fn delete_expired_receipts(&self, prefixes: &[Arc<str>]) -> Result<bool> {
         let (registers, prefixes) = (self.handle.get_registers(), prefixes.to_vec());
-        let now = self.repositories.context.get_confirmed_time();
-        let build_request = move || {
-            list_expiry_commands(&registers, &prefixes, now)
-                .map(|commands| build_guarded_request(commands, &registers))
+        let list_values = move || {
+            let scope = prefixes.iter().flat_map(|prefix| registers.iterate_prefix(prefix));
+            let values =
+                scope.filter_map(|(name, register)| Some((name.clone(), register.value.clone()?))).collect();
+            (values, registers)
         };
-        let request = self.repositories.context.run_blocking(build_request).await?;
+        let (values, registers) = self.repositories.context.run_blocking(list_values).await;
+        let (mut commands, mut size) =
+            (self.repositories.select_expired_receipts(&self.handle.id, values).await?, 0);
+        commands.retain(|command| {
+            size += estimate_size(&command.name, None);
+            size <= MAX_SMALL_SIZE
+        });
+        let request = build_guarded_request(commands, &registers);
         if request.commands.is_empty() {
             return Ok(false);
         }
