@@ -43,6 +43,7 @@ mod load_balancing;
 mod logs;
 mod membership;
 mod membership_commands;
+mod misdated_changes;
 mod moving_refs;
 mod node_process;
 mod other_clients;

@@ -6,13 +6,15 @@ mod clocks;
 mod declarations;
 mod purges;
 mod recovery;
+mod renames;
+mod retention;
 mod seats;
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use refquorum_check::history::{Request, Response};
-use refquorum_cluster::{ClusterStatus, NodeCommand, NodeStatus};
+use refquorum_cluster::{ClusterStatus, Credential, NodeCommand, NodeStatus};
 use refquorum_simulation::Violation;
 use refquorum_types::{NodeId, RepositoryName};
 use tokio::time::{Instant, sleep};
@@ -40,12 +42,21 @@ fn run_sequence(
     group_count: u32,
     run_steps: impl AsyncFnOnce(&Simulation) -> Result<(), Violation> + Copy + 'static,
 ) {
+    run_sequence_with_retention(spare_names, group_count, LONG_RETENTION, run_steps);
+}
+
+fn run_sequence_with_retention(
+    spare_names: &'static [&'static str],
+    group_count: u32,
+    retention: Duration,
+    run_steps: impl AsyncFnOnce(&Simulation) -> Result<(), Violation> + Copy + 'static,
+) {
     let create_scenario = move || {
         let scenario = Scenario::generate_scenario();
         Scenario {
             node_names: [&FOUNDER_NAMES[..], spare_names].concat(),
             group_count,
-            retention: LONG_RETENTION,
+            retention,
             replacement_timeout: Duration::from_hours(1),
             conditions: Conditions {
                 loss_probability: 0.0,
@@ -140,7 +151,7 @@ impl Simulation {
 
     async fn change_node_through(&self, coordinator: &str, name: &'static str, command: NodeCommand) {
         let change = run_command(self.get_machine(coordinator), async move |cluster| {
-            cluster.membership.change_node(name, command).await
+            cluster.membership.change_node(Credential::for_node(), name, command).await
         });
         change.await.unwrap();
     }

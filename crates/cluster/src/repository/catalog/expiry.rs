@@ -21,7 +21,7 @@ use super::resolution::ObservedRoot;
 use crate::replica_host::read_stored_value;
 use crate::tables::keys::DELETION_DATE_KEY;
 use crate::tables::register_ages::read_start_time;
-use crate::{NodeContext, Repositories, Result};
+use crate::{Credential, NodeContext, Repositories, Result};
 
 pub(crate) fn is_retained_root(value: &Value) -> bool {
     Root::decode_register(Some(value)).is_ok_and(|root| root.get_retained_record().is_some())
@@ -68,11 +68,15 @@ pub(crate) fn record_root_change(
 impl Repositories {
     /// Permanently deletes `repository` if its retention has ended.
     pub(crate) async fn expire_repository(self: &Arc<Self>, repository: &RepositoryId) -> Result<()> {
-        self.expire_if_due(&self.read_root(repository).await?).await.map(drop)
+        self.expire_if_due(Credential::for_node(), &self.read_root(repository).await?).await.map(drop)
     }
 
     /// Returns whether the retention has ended, in which case `root` is outdated afterwards.
-    pub(super) async fn expire_if_due(self: &Arc<Self>, root: &ObservedRoot) -> Result<bool> {
+    pub(super) async fn expire_if_due(
+        self: &Arc<Self>,
+        credential: Credential,
+        root: &ObservedRoot,
+    ) -> Result<bool> {
         let Some(record @ RootRecord { entry, .. }) = root.value.get_retained_record() else {
             return Ok(false);
         };
@@ -93,7 +97,10 @@ impl Repositories {
             return Ok(false);
         }
         // The record stays until a purge has erased the bytes of this repository and of its predecessors.
-        if self.swap_record(root, RootRecord { state: RepositoryState::Purged, ..record.clone() }).await? {
+        if self
+            .swap_record(credential, root, RootRecord { state: RepositoryState::Purged, ..record.clone() })
+            .await?
+        {
             tracing::info!(name = %entry.name, "the retention of a deleted repository has ended");
         }
         Ok(true)

@@ -35,10 +35,6 @@ async fn write_rows(replica: &Repository, rows: &[Row], edit_entry: impl Fn(&mut
     context.storage.wait_until_indexed(context.storage.append_batch(replica.get_id(), batch)).await;
 }
 
-async fn collect_garbage(replica: &Repository, retention: Option<Duration>) -> Result<u64> {
-    replica.collect_garbage(retention).await
-}
-
 async fn update_refs(
     replica: &Repository,
     names: &[RefName],
@@ -47,7 +43,14 @@ async fn update_refs(
 ) {
     let updates: Vec<_> =
         names.iter().map(|name| RefUpdate { name: name.clone(), old_oid, new_oid }).collect();
-    assert!(replica.update_refs(&updates, true, None).await.unwrap().iter().all(Result::is_ok));
+    assert!(
+        replica
+            .update_refs(&TestNode::build_writer(), &updates, true, None)
+            .await
+            .unwrap()
+            .iter()
+            .all(Result::is_ok)
+    );
 }
 
 /// Creates and deletes `ref_count` tags of one blob. Each replica then has two entries for each.
@@ -75,14 +78,14 @@ async fn expires_an_entry_once_three_replicas_have_observed_the_retention() {
     for (replica_count, expected) in [(2, 0), (3, 1)] {
         set_row_ages(&replicas[..replica_count], nodes[0].cluster.context.config.retention).await;
         assert_eq!(
-            collect_garbage(&replicas[0], None).await.unwrap(),
+            TestNode::collect_garbage(&replicas[0], None).await.unwrap(),
             expected,
             "replica_count={replica_count}"
         );
     }
     set_row_ages(&replicas, nodes[0].cluster.context.config.retention).await;
     for replica in &replicas[1..] {
-        assert_eq!(collect_garbage(replica, None).await.unwrap(), 1);
+        assert_eq!(TestNode::collect_garbage(replica, None).await.unwrap(), 1);
         assert_eq!(read_rows(replica), []);
     }
 }
@@ -98,16 +101,16 @@ async fn refuses_a_purge_until_the_age_of_an_old_entry_is_proven() {
     }
     set_row_ages(&replicas[..2], 3 * max_retention).await;
     for retention in [HOUR, 2 * max_retention] {
-        let result = collect_garbage(&replicas[0], Some(retention)).await;
+        let result = TestNode::collect_garbage(&replicas[0], Some(retention)).await;
         assert!(
             matches!(&result, Err(Error::NoQuorum(cause)) if cause.contains("refs/tags/")),
             "result={result:?}"
         );
-        assert_eq!(collect_garbage(&replicas[0], None).await.unwrap(), 0);
+        assert_eq!(TestNode::collect_garbage(&replicas[0], None).await.unwrap(), 0);
     }
     set_row_ages(&replicas[..3], HOUR).await;
     // This replica has observed no age, and four others still have the entries.
-    assert_eq!(collect_garbage(&replicas[4], Some(HOUR)).await.unwrap(), 1);
+    assert_eq!(TestNode::collect_garbage(&replicas[4], Some(HOUR)).await.unwrap(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -115,13 +118,13 @@ async fn purges_more_refs_than_the_register_holds() {
     let (_nodes, replicas, names) = create_history(1200).await;
     let backup = read_rows(&replicas[4]);
     set_row_ages(&replicas[..3], HOUR).await;
-    assert_eq!(collect_garbage(&replicas[4], Some(HOUR)).await.unwrap(), 1);
+    assert_eq!(TestNode::collect_garbage(&replicas[4], Some(HOUR)).await.unwrap(), 1);
     let registers = replicas[4].handle.get_registers();
     assert!(registers.get_value(VERSION_HORIZON_NAME).unwrap().get_data().unwrap().len() <= MAX_HORIZON_SIZE);
 
     write_rows(&replicas[4], &backup, |_| {}).await;
     assert_eq!(replicas[4].list_history(&names[0], None, 10).await.unwrap().changes, []);
-    collect_garbage(&replicas[4], None).await.unwrap();
+    TestNode::collect_garbage(&replicas[4], None).await.unwrap();
     assert_eq!(read_rows(&replicas[4]).len(), 0);
 }
 
@@ -130,7 +133,7 @@ async fn keeps_an_entry_that_repeats_a_purged_version_after_a_recovery() {
     let (_nodes, replicas, names) = create_history(1).await;
     let rows = read_rows(&replicas[0]);
     set_row_ages(&replicas, HOUR).await;
-    collect_garbage(&replicas[0], Some(HOUR)).await.unwrap();
+    TestNode::collect_garbage(&replicas[0], Some(HOUR)).await.unwrap();
     for (recovery_epoch, expected) in [(None, 0), (Some(Epoch(9)), 2)] {
         for replica in &replicas {
             write_rows(replica, &rows, |entry| entry.recovery_epoch = recovery_epoch).await;

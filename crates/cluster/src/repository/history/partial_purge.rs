@@ -16,7 +16,7 @@ use crate::retention::Observations;
 use crate::retention::rules::PurgeDecision;
 use crate::rpc::{Rpc, RpcResult};
 use crate::tables::{ReplicaView, Row};
-use crate::{Error, Repositories, Repository, Result};
+use crate::{ConfirmedRepository, Error, Repositories, Result};
 
 const PAGE_SIZE: usize = 1024;
 /// How long a purge waits for entries that are dated before its retention to reach that age. An age starts shortly
@@ -72,7 +72,7 @@ impl Rpc for ListPurgeCandidates {
     }
 }
 
-impl Repository {
+impl ConfirmedRepository {
     /// Purges the entries for which three replicas have observed `retention`, and all earlier ones of their refs. Fails
     /// if that leaves a value that is dated older. Sets `is_purged` once a part has taken effect.
     pub(super) async fn purge_old_entries(&self, retention: Duration, is_purged: &mut bool) -> Result<()> {

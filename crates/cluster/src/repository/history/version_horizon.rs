@@ -20,7 +20,7 @@ use crate::encoding::{decode_for_update, decode_value, encode_value};
 use crate::replica_host::read_stored_value;
 use crate::rpc::{Rpc, RpcResult};
 use crate::tables::{ReplicaView, Snapshots, find_newest_register};
-use crate::{Repositories, Repository, Result};
+use crate::{ConfirmedRepository, Repositories, Result};
 
 /// It is in the directory of the root, so that a purge of the repository removes the names in it.
 pub(crate) const VERSION_HORIZON_NAME: &str = "refs/.version-horizon";
@@ -144,7 +144,7 @@ impl Rpc for DeletePurgedEntries {
     }
 }
 
-impl Repository {
+impl ConfirmedRepository {
     /// Commits the horizons of `refs`, whose size is at most [`MAX_HORIZON_SIZE`].
     pub(super) async fn raise_version_horizon(&self, refs: &BTreeMap<RefName, RefHorizon>) -> Result<()> {
         let (repositories, repository) = (&self.repositories, &self.handle.id);
