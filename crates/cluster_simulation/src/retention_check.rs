@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::{Duration, SystemTime};
 
 use refquorum_check::history::{Rejection, Request, Response};
-use refquorum_cluster::{RefUpdate, RequestDigest};
+use refquorum_cluster::{Credential, RefUpdate, RequestDigest, Writer};
 use refquorum_git::BuiltCommit;
 use refquorum_types::{ObjectId, RefName, RepositoryName};
 use tokio::time::sleep;
@@ -142,7 +142,9 @@ impl Simulation {
             let old_oid = repository.read_all_refs().await?.get_ref(KEYED_REF_NAME).map(|target| target.oid);
             let update =
                 RefUpdate { name: RefName::from_trusted(KEYED_REF_NAME), old_oid, new_oid: Some(oid) };
-            repository.update_ref_once(&update, commit, digest).await
+            repository
+                .update_ref_once(&Writer::new(Credential::for_node(), None), &update, commit, digest)
+                .await
         });
         matches!(result.await, Ok(Ok(None))).then_some(digest)
     }
