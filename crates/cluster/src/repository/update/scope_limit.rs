@@ -90,11 +90,10 @@ impl ConfirmedRepository {
             size += estimate_size(&command.name, None);
             size <= MAX_SMALL_SIZE
         });
-        let request = snapshot.build_request(commands);
-        if request.update.commands.is_empty() {
+        if commands.is_empty() {
             return Ok(false);
         }
-        match self.propose_internal_update(request).await {
+        match self.propose_internal_update(snapshot.build_request(commands)).await {
             UpdateOutcome::Committed | UpdateOutcome::Rejected(_) => Ok(true),
             _ => Err(self.build_refusal()),
         }
