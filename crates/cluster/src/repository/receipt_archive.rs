@@ -224,13 +224,15 @@ mod tests {
     use refquorum_types::ObjectFormat;
 
     use super::*;
-    use crate::retention::tests::build_start_time;
+    use crate::retention::tests::{build_start_time, wait_for_all_voters};
     use crate::test_node::TestNode;
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn prunes_only_expired_receipts_unless_the_repository_is_deleted() {
         let nodes = TestNode::start_cluster().await;
-        let repository = TestNode::create_repository(&nodes).await[0].get_id().clone();
+        let replicas = TestNode::create_repository(&nodes).await;
+        wait_for_all_voters(&replicas).await;
+        let repository = replicas[0].get_id().clone();
         let (oid, now) = (ObjectFormat::Sha1.to_hash_kind().null(), SystemTime::now());
         for (index, node) in (0..).zip(&nodes) {
             let (context, mut batch) = (&node.cluster.context, StateBatch::new());

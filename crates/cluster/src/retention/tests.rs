@@ -11,6 +11,7 @@ use refquorum_types::{QUORUM_SIZE, SEAT_COUNT};
 use super::rules::{PurgeDecision, merge_start_times};
 use super::{Observation, Observations, RunningTime};
 use crate::tables::TABLES;
+use crate::test_node::wait_until;
 use crate::{NodeContext, Repository};
 
 const RETENTION: Duration = Duration::from_secs(100);
@@ -21,8 +22,17 @@ pub(crate) fn build_start_time(context: &NodeContext, age: Duration) -> RunningT
     zero.convert_time(zero.add_duration(age), context.get_running_time())
 }
 
+/// A node is ready once it knows of three voters, and asks only those that it knows of.
+pub(crate) async fn wait_for_all_voters(replicas: &[Repository]) {
+    let knows_all_voters = |replica: &Repository| {
+        replica.repositories.context.list_coordinators(replica.get_id().group).count() == SEAT_COUNT
+    };
+    wait_until("each node knows of five voters", || replicas.iter().all(knows_all_voters)).await;
+}
+
 /// Makes each of `replicas` catch up, and sets the age of all its rows.
 pub(crate) async fn set_row_ages(replicas: &[Repository], age: Duration) {
+    wait_for_all_voters(replicas).await;
     for replica in replicas {
         replica.read_all_refs().await.unwrap();
         let (context, mut batch) = (&replica.repositories.context, StateBatch::new());
@@ -64,18 +74,17 @@ struct Model {
 }
 
 impl Model {
-    /// Up to two seats have fast monotonic clocks, and up to two have missed the change.
+    /// Up to two seats have fast monotonic clocks or have missed the change. With more of both together, a copy could
+    /// have a fast clock as its only source of the age.
     fn new(seed: u64) -> Self {
         let (mut generator, mut replicas) = (StdRng::seed_from_u64(seed), [Replica::default(); SEAT_COUNT]);
         for (index, replica) in replicas.iter_mut().enumerate() {
             replica.now = replica.now.add_duration(RETENTION * generator.random_range(0..5));
             replica.disk.has_vote = index < QUORUM_SIZE || generator.random();
+            replica.clock_rate = if index < QUORUM_SIZE || generator.random() { 1 } else { 1000 };
             replica.backup = replica.disk;
         }
         replicas.shuffle(&mut generator);
-        for (index, replica) in (0..).zip(&mut replicas) {
-            replica.clock_rate = if index < seed % 3 { 1000 } else { 1 };
-        }
         Self { replicas, true_age: Duration::ZERO, generator }
     }
 

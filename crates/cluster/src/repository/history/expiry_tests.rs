@@ -8,7 +8,7 @@ use refquorum_types::{Epoch, ObjectId, RefName};
 use super::VERSION_HORIZON_NAME;
 use super::entries::{HISTORY_PREFIX, HistoryEntry, decode_entry, encode_entry};
 use super::version_horizon::MAX_HORIZON_SIZE;
-use crate::retention::tests::set_row_ages;
+use crate::retention::tests::{set_row_ages, wait_for_all_voters};
 use crate::tables::Row;
 use crate::test_node::{TestNode, push_blob_to_ref, wait_until};
 use crate::{Error, RefUpdate, Repository, Result};
@@ -57,6 +57,7 @@ async fn update_refs(
 async fn create_history(ref_count: usize) -> (Vec<TestNode>, Vec<Repository>, Vec<RefName>) {
     let nodes = TestNode::start_cluster().await;
     let replicas = TestNode::create_repository(&nodes).await;
+    wait_for_all_voters(&replicas).await;
     let names: Vec<_> =
         (0..ref_count).map(|index| RefName::from_trusted(&format!("refs/tags/{index:040}"))).collect();
     let oid = Some(push_blob_to_ref(&replicas[0], names[0].clone(), 10).await.unwrap());
