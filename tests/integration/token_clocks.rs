@@ -58,6 +58,15 @@ fn three_nodes_with_correct_clocks_issue_accept_and_reject_tokens() {
 }
 
 #[test]
+fn site_with_a_majority_of_the_seats_decides_alone() {
+    let cluster = TestCluster::start_private(&[SMALL_CLUSTER, &["--sites", "east=3,west=2"]].concat());
+    let agent = cluster.create_remote().issue_token(&[], 3600);
+    cluster.kill_nodes(&[WEST_1, WEST_2]);
+    agent.wait_for_refs(EAST_1);
+    cluster.call_api(EAST_1, "POST", "tokens", &json!({"repository": agent.name})).expect_status(201);
+}
+
+#[test]
 fn return_of_all_clocks_restores_valid_tokens_and_no_revoked_one() {
     let cluster = TestCluster::start_private(SMALL_CLUSTER);
     let nodes = NODES.map(|node_name| PreloadedNode::replace_process(&cluster, node_name));

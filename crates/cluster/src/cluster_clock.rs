@@ -165,7 +165,7 @@ impl ClockBounds {
 
 /// Selects up to five of `nodes`, each with its site. The nodes of a site may share a time server, so it has at most
 /// [`MAX_SITE_CLOCK_COUNT`] unless that leaves too few for a measurement.
-fn select_clocks<'a>(nodes: impl Iterator<Item = (NodeId, &'a str)>) -> Vec<NodeId> {
+fn select_clocks(nodes: impl Iterator<Item = (NodeId, impl Ord)>) -> Vec<NodeId> {
     let mut site_counts = BTreeMap::new();
     let rank_node =
         |(node, site)| (*site_counts.entry(site).and_modify(|count| *count += 1).or_insert(1), node);

@@ -80,7 +80,7 @@ impl Call<'_> {
     }
 
     /// Awaits `upload`, and returns the credential for the rest of its push. A push may outlast its token if three
-    /// clocks have confirmed that during the upload.
+    /// clocks have confirmed the token during the upload.
     pub async fn receive_upload<T>(&self, upload: impl Future<Output = T>) -> (T, Credential) {
         let (context, mut upload) = (&self.server.cluster.context, std::pin::pin!(upload));
         if self.credential.needs_fresh_clocks() {

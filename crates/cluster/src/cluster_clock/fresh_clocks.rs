@@ -7,13 +7,14 @@ use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
+use refquorum_placement::ClusterMap;
 use refquorum_replication::Sequence;
 use refquorum_types::{ClusterVersion, NodeId};
 use tokio::sync::{Notify, watch};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::readings::{LocalClock, Microseconds, Reading, Readings, SiteHash, TimeBounds};
-use super::{MEASUREMENT_TIMEOUT, ReadClock};
+use super::{MAX_SITE_CLOCK_COUNT, MEASUREMENT_TIMEOUT, ReadClock, select_clocks};
 use crate::NodeContext;
 use crate::rpc::Service;
 
@@ -40,6 +41,16 @@ pub(super) fn convert_to_unix_microseconds(time: SystemTime) -> Microseconds {
     convert_to_microseconds(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default())
 }
 
+/// Returns a function that hashes the site of a node. If one site holds a majority of the seats, a barrier need not
+/// leave it, so each node counts as a site. All groups spread their seats equally well.
+fn build_site_hasher(map: &ClusterMap) -> impl Fn(NodeId) -> SiteHash {
+    let hash_site = |node: NodeId| map.get_node(node).map_or(node.0, |node| xxh3_64(node.site.as_bytes()));
+    let sites = map.groups[0].seats.each_ref().map(|seat| hash_site(seat.node));
+    let has_majority = |site| sites.iter().filter(|other| *other == site).count() > MAX_SITE_CLOCK_COUNT;
+    let has_majority_site = sites.iter().any(has_majority);
+    move |node| if has_majority_site { node.0 } else { hash_site(node) }
+}
+
 impl NodeContext {
     /// Returns the time of day for the reply to a peer's message.
     pub(crate) fn build_clock_reading(&self) -> Option<SystemTime> {
@@ -49,10 +60,7 @@ impl NodeContext {
     /// Records the `time` that `peer` has read after this node allocated `sequence`. Must precede the delivery of the
     /// message that carries it.
     pub(crate) fn record_clock_reading(&self, peer: NodeId, sequence: Sequence, time: SystemTime) {
-        let Some((site, local_site)) = self.find_site_hash(peer).zip(self.find_site_hash(self.node_id))
-        else {
-            return;
-        };
+        let Some([site, local_site]) = self.find_site_hashes([peer, self.node_id]) else { return };
         if sequence.generation != self.peek_sequence().generation {
             return;
         }
@@ -66,8 +74,9 @@ impl NodeContext {
         }
     }
 
-    fn find_site_hash(&self, node: NodeId) -> Option<SiteHash> {
-        Some(xxh3_64(self.membership.get_map()?.get_node(node)?.site.as_bytes()))
+    fn find_site_hashes<const N: usize>(&self, nodes: [NodeId; N]) -> Option<[SiteHash; N]> {
+        let map = self.membership.get_map()?;
+        Some(nodes.map(build_site_hasher(&map)))
     }
 
     fn get_monotonic_time(&self) -> Microseconds {
@@ -89,8 +98,8 @@ impl NodeContext {
     }
 
     pub(super) fn compute_time_bounds(&self, min_counter: u64) -> Option<TimeBounds> {
-        let (site, readings) =
-            (self.find_site_hash(self.node_id)?, self.cluster_clock.fresh_clocks.readings.lock());
+        let [site] = self.find_site_hashes([self.node_id])?;
+        let readings = self.cluster_clock.fresh_clocks.readings.lock();
         let time = convert_to_unix_microseconds(self.get_system_time());
         readings
             .compute_bounds(LocalClock { site, time, monotonic_time: self.get_monotonic_time() }, min_counter)
@@ -136,7 +145,13 @@ impl NodeContext {
                 progress.send_modify(|_| {});
             }
         };
-        let peers = self.select_responsive_clocks().into_iter().filter(|node| *node != self.node_id);
+        let nodes = self.membership.get_map().map(|map| {
+            let (nodes, hash_site) = (map.nodes.iter().map(|node| node.id), build_site_hasher(&map));
+            select_clocks(
+                nodes.filter(|node| self.is_node_responsive(*node)).map(|node| (node, hash_site(node))),
+            )
+        });
+        let peers = nodes.into_iter().flatten().filter(|node| *node != self.node_id);
         let reads: Vec<_> = peers.map(read_clock).collect();
         join_all(reads).await;
         progress.send_modify(|counter| *counter = sequence.counter.max(*counter));
