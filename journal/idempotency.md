@@ -37,4 +37,4 @@ could be charged for: an agent that created and deleted refs with keyed commits 
 Hashed registers cannot be renamed, because their refs may be deleted. They are read until they expire. A lagging replica may lack one when a
 request starts, so it is compared again in the snapshot from which the transaction is built.
 
-On a busy ref, 32 keyed commits take seconds. The evicted receipts are [kept on disk](b009-evicted-receipts.md).
+On a busy ref, 32 keyed commits take seconds. The evicted receipts are [kept on disk](bugs/b009-evicted-receipts.md).

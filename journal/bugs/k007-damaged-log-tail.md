@@ -8,4 +8,4 @@ No promise is broken. The finding came from reading the code, and a model examin
 - **Experiment:** A commit was acknowledged by three replicas, which were then killed. The log files of two were reset to their content before the commit.
   Those two and the two that had missed the commit refused to read the ref, and all five served it once the third had returned. That ran once with the
   witnesses and once without them.
-- **Outside the model:** The same loss on three members, with a reboot and before any mark has recorded the position. [membership.md](../docs/membership.md#limits-of-the-fault-model) states that.
+- **Outside the model:** The same loss on three members, with a reboot and before any mark has recorded the position. [membership.md](../../docs/membership.md#limits-of-the-fault-model) states that.
