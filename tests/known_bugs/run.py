@@ -1,4 +1,4 @@
-"""Runs the expected-failure test of each bug in the README's known issues.
+"""Runs the expected-failure test of each bug in docs/known-issues.md.
 
 Each script starts its own cluster, and ends with a line that starts with FAIL while its bug exists. FAIL is the expected
 result. PASS is reported but accepted, because many scripts depend on timing. A script whose setup fails has no verdict, and
@@ -29,18 +29,18 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("bug_ids", nargs="*", metavar="ID", help="an id of bugs.toml; by default all")
     parser.add_argument("--binary", type=Path, default=PROJECT_DIRECTORY / "target/release/refquorum")
-    parser.add_argument("--old-binary", type=Path, default=PROJECT_DIRECTORY / "target/0.1.0/release/refquorum")
+    parser.add_argument("--old-binary", type=Path, default=PROJECT_DIRECTORY / "target/0.1.0/refquorum")
     parser.add_argument("--control", action="store_true", help="leave each trigger out, so that every script must pass")
-    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 5))
+    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3))
     return parser.parse_args()
 
 
 def load_scripts() -> dict[str, list[str]]:
-    """Returns the scripts of each bug id. Exits unless bugs.toml, the README and the script files agree."""
+    """Returns the scripts of each bug id. Exits unless bugs.toml, the known issues and the script files agree."""
     scripts_by_id: dict[str, list[str]] = tomllib.loads((TEST_DIRECTORY / "bugs.toml").read_text())
-    readme_ids = set(re.findall(r"^- \*\*(B\d+)\*\*", (PROJECT_DIRECTORY / "README.md").read_text(), re.MULTILINE))
-    if difference := readme_ids ^ set(scripts_by_id):
-        sys.exit(f"README.md and bugs.toml differ in the ids {sorted(difference)}")
+    documented_ids = set(re.findall(r"^- \*\*(B\d+)\*\*", (PROJECT_DIRECTORY / "docs/known-issues.md").read_text(), re.MULTILINE))
+    if difference := documented_ids ^ set(scripts_by_id):
+        sys.exit(f"docs/known-issues.md and bugs.toml differ in the ids {sorted(difference)}")
     paths = (path for path in TEST_DIRECTORY.glob("*/*.py") if not path.stem.endswith("_support"))
     listed_scripts = {script for scripts in scripts_by_id.values() for script in scripts}
     if difference := listed_scripts ^ {f"{path.parent.name}/{path.stem}" for path in paths}:
