@@ -28,7 +28,7 @@ pub(super) struct Permit;
 
 impl Permit {
     pub fn acquire_permit() -> Self {
-        let max_count = (std::thread::available_parallelism().unwrap().get() / 4).clamp(1, 4);
+        let max_count = (std::thread::available_parallelism().unwrap().get() / 3).clamp(1, 10);
         let mut count = PRIVATE_CLUSTER_COUNT.lock();
         PRIVATE_CLUSTER_STOPPED.wait_while(&mut count, |count| *count >= max_count);
         *count += 1;
