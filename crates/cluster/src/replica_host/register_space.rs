@@ -9,6 +9,7 @@ use refquorum_types::{GroupId, NodeId, RefName, RepositoryId, RepositoryKey};
 use super::ReplicaHost;
 use crate::NodeContext;
 use crate::repository::catalog::is_deletion_marker;
+use crate::repository::confirmed::LOCK_NAME;
 use crate::repository::history::HORIZON_NAME;
 
 /// A write takes this multiple of its register's size, for the vote, the register and the history in log and index.
@@ -39,11 +40,13 @@ impl RegisterChange {
     ) -> Self {
         let mut writes_horizon = false;
         writes.fold(Self::default(), |change, (name, value)| {
-            // The write that follows the horizon only orders it with the root.
-            writes_horizon |= name.as_str() == HORIZON_NAME;
+            let is_horizon = name.as_str() == HORIZON_NAME;
+            writes_horizon |= is_horizon;
+            // A write of the lock that follows the horizon only orders it with the root.
+            let is_purge = is_horizon || (writes_horizon && *name == *LOCK_NAME);
             let kind = match (&repository.key, value) {
                 (RepositoryKey::Git { .. }, Some(Value::Object(_))) => ChangeKind::Growth,
-                (RepositoryKey::Git { .. }, _) if writes_horizon || is_deletion_marker(name, value) => {
+                (RepositoryKey::Git { .. }, _) if is_purge || is_deletion_marker(name, value) => {
                     ChangeKind::Essential
                 }
                 (RepositoryKey::CatalogEntry(_), Some(_)) => ChangeKind::Growth,
@@ -119,5 +122,29 @@ impl ReplicaHost {
     pub(crate) fn check_update_space(&self, group: GroupId, change: RegisterChange) -> io::Result<()> {
         change.check_local_space(&self.context, SpaceUse::RefUpdate)?;
         self.transfer.check_peer_space(group, |space| change.check_space(space, SpaceUse::RefUpdate))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_node::TestNode;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn exempts_only_the_horizon_and_its_lock_write_from_the_space_check() {
+        let nodes = TestNode::start_cluster().await;
+        let repository = &TestNode::create_repository(&nodes).await[0];
+        let space = DiskSpace { available_bytes: 0, capacity_bytes: 1 << 30, reserve_bytes: 1 << 20 };
+        for (names, expected) in [
+            (&[HORIZON_NAME, "refs/.lock"][..], true),
+            (&["refs/.lock"], false),
+            // A seat copy lists all registers in the order of their names.
+            (&[HORIZON_NAME, "refs/.lock", "refs/.receipts/heads/a"], false),
+        ] {
+            let names: Vec<_> = names.iter().copied().map(RefName::from_trusted).collect();
+            let change =
+                RegisterChange::from_writes(repository.get_id(), names.iter().map(|name| (name, None)));
+            assert_eq!(change.check_space(space, SpaceUse::Maintenance).is_ok(), expected, "names={names:?}");
+        }
     }
 }
