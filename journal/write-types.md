@@ -28,10 +28,16 @@ after the rename: with the guard alone, both sequences of `cluster_simulation/sr
 | --- | --- |
 | Move the horizon under `refs/` | A migration, and older nodes would not find it. Each read of all refs would cover it. |
 | Rewrite the root unchanged | The transaction overlaps every ref, and stops all pushes meanwhile. |
-| Write a new register under `refs/` | A stored key that version 6 does not have. |
-| **Rewrite `refs/.lock` unchanged** | A large update in progress may have to repeat its transaction. |
+| **Delete the absent register `refs/.guard`** | A stored key that version 6 does not have. |
+| Rewrite `refs/.lock` unchanged; **used at version 6** | Each change of the lock makes the purge stale. |
 
 `GuardedSnapshot::build_request` adds that write to every request without a name under `refs/`, so a later register gets it too.
+
+The lock was the first choice for all versions, on the wrong guess that it would only make a large update repeat its transaction. With three clients that sent
+transactions of 250 refs without pause, a node 70 ms away refused 10 of 10 purges after 32 attempts each. Release 0.6.0 refused 0 of 10.
+
+The second write must be exempt from the disk reserve, like the horizon. Exempting every write after the horizon also exempted the receipts and tombstones of a
+seat copy, which lists the horizon first.
 
 ## Settings during a push (B257)
 

@@ -9,7 +9,7 @@ use refquorum_types::{GroupId, NodeId, RefName, RepositoryId, RepositoryKey};
 use super::ReplicaHost;
 use crate::NodeContext;
 use crate::repository::catalog::is_deletion_marker;
-use crate::repository::confirmed::LOCK_NAME;
+use crate::repository::confirmed::{GUARD_NAME, LOCK_NAME};
 use crate::repository::history::HORIZON_NAME;
 
 /// A write takes this multiple of its register's size, for the vote, the register and the history in log and index.
@@ -42,8 +42,8 @@ impl RegisterChange {
         writes.fold(Self::default(), |change, (name, value)| {
             let is_horizon = name.as_str() == HORIZON_NAME;
             writes_horizon |= is_horizon;
-            // A write of the lock that follows the horizon only orders it with the root.
-            let is_purge = is_horizon || (writes_horizon && *name == *LOCK_NAME);
+            // The second write of a purge only orders it with the root.
+            let is_purge = is_horizon || (writes_horizon && [&*GUARD_NAME, &*LOCK_NAME].contains(&name));
             let kind = match (&repository.key, value) {
                 (RepositoryKey::Git { .. }, Some(Value::Object(_))) => ChangeKind::Growth,
                 (RepositoryKey::Git { .. }, _) if is_purge || is_deletion_marker(name, value) => {
@@ -131,12 +131,13 @@ mod tests {
     use crate::test_node::TestNode;
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    async fn exempts_only_the_horizon_and_its_lock_write_from_the_space_check() {
+    async fn exempts_only_the_horizon_and_its_guard_from_the_space_check() {
         let nodes = TestNode::start_cluster().await;
         let repository = &TestNode::create_repository(&nodes).await[0];
         let space = DiskSpace { available_bytes: 0, capacity_bytes: 1 << 30, reserve_bytes: 1 << 20 };
         for (names, expected) in [
             (&[HORIZON_NAME, "refs/.lock"][..], true),
+            (&[HORIZON_NAME, "refs/.guard"], true),
             (&["refs/.lock"], false),
             // A seat copy lists all registers in the order of their names.
             (&[HORIZON_NAME, "refs/.lock", "refs/.receipts/heads/a"], false),

@@ -1,5 +1,7 @@
 //! The only way in which a request stores objects in a repository, or proposes a transaction to it.
 
+mod version_6;
+
 use std::io;
 use std::ops::Deref;
 use std::sync::LazyLock;
@@ -16,6 +18,8 @@ use crate::{Credential, Error, MutableSettings, Repository, Result};
 
 /// The lock of large updates. No ref has this name, because a component of a ref name cannot start with a period.
 pub(crate) static LOCK_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from_trusted("refs/.lock"));
+/// It never has a value, so no update makes its deletion stale. See [`GuardedSnapshot::build_request`].
+pub(crate) static GUARD_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from_trusted("refs/.guard"));
 pub(super) const MAX_STORED_SIZE_NAME: &str = "max_stored_size";
 
 /// A repository for which a majority has confirmed, after the arrival of a request, that it has the requested name
@@ -29,6 +33,7 @@ pub struct ConfirmedRepository {
 /// Local registers in which the repository has the requested name.
 pub(crate) struct GuardedSnapshot {
     registers: Registers,
+    guard_name: &'static RefName,
     pub settings: MutableSettings,
 }
 
@@ -47,8 +52,8 @@ impl GuardedSnapshot {
     pub fn build_request(&self, mut commands: Vec<Command>) -> GuardedRequest {
         // Only a transaction that writes a name in the root's directory is ordered with the writes of the root.
         if !commands.iter().any(|command| ROOT_NAME.covers_name(command.name.as_str())) {
-            let value = self.registers.get_value(LOCK_NAME.as_str()).cloned();
-            commands.push(Command { name: LOCK_NAME.clone(), expected: value.clone(), new: value });
+            let value = self.registers.get_value(self.guard_name.as_str()).cloned();
+            commands.push(Command { name: self.guard_name.clone(), expected: value.clone(), new: value });
         }
         let guard = Guard {
             name: ROOT_NAME.clone(),
@@ -105,7 +110,8 @@ impl ConfirmedRepository {
     /// Fails with [`Error::Moved`] if this replica has applied a rename or deletion since the opening.
     pub(crate) fn take_snapshot(&self) -> Result<GuardedSnapshot> {
         let registers = self.handle.get_registers();
-        Ok(GuardedSnapshot { settings: self.check_name(&registers)?, registers })
+        let guard_name = version_6::select_guard_name(&self.repositories.context);
+        Ok(GuardedSnapshot { settings: self.check_name(&registers)?, registers, guard_name })
     }
 
     /// Checks the credential, and again after the replica's own waits for a lock and a ballot. If only the second

@@ -56,3 +56,18 @@ async fn rejects_a_write_of_any_register_after_a_rename() {
     }
     assert!(matches!(repository.take_snapshot(), Err(Error::Moved)));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commits_a_write_outside_the_refs_after_a_change_of_the_lock() {
+    let (nodes, credential) = (TestNode::start_cluster().await, Credential::for_node());
+    let repository = TestNode::create_repository(&nodes).await[0].confirm_write(credential).await.unwrap();
+    for (name, request) in
+        [LOCK_NAME.as_str(), "outside"].map(|name| (name, build_creation(&repository, name)))
+    {
+        assert_eq!(
+            repository.propose_update(request).await.unwrap(),
+            UpdateOutcome::Committed,
+            "name={name}"
+        );
+    }
+}

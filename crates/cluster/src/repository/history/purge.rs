@@ -20,7 +20,7 @@ use crate::{ConfirmedRepository, Credential, Error, Repositories, Repository, Re
 /// The register's value has the fields of a [`Horizon`] as big-endian numbers of 64 bits, with the low half of
 /// `purge_count` before its high half. Disk format 3 has only the first.
 pub(crate) const HORIZON_NAME: &str = "history-horizon";
-/// Only a concurrent purge fails an attempt.
+/// A concurrent purge or change of the settings fails an attempt, and at version 6 so does a large update.
 const MAX_ATTEMPT_COUNT: usize = 32;
 
 /// The times, in nanoseconds since the Unix epoch, before which all entries of a repository are purged.
@@ -220,7 +220,7 @@ impl ConfirmedRepository {
             }
         }
         Err(Error::Overloaded(format!(
-            "other collections changed the history horizon in max_attempt_count={MAX_ATTEMPT_COUNT} attempts"
+            "other writes conflicted with the purge in max_attempt_count={MAX_ATTEMPT_COUNT} attempts"
         )))
     }
 }
