@@ -2,7 +2,7 @@
 
 ## Problem
 
-Each node judged tokens by an estimate of the median clock that was up to 5 s old. [B229](b229-clock-without-majority.md) lists what no such estimate can
+Each node judged tokens by an estimate of the median clock that was up to 5 s old. [B229](bugs/b229-clock-without-majority.md) lists what no such estimate can
 get right. The same estimate pruned the revocation list, and every token that expires before a pruned entry counts as revoked. One revocation while
 all clocks were ahead therefore rejected valid tokens after the clocks had returned.
 

@@ -1,6 +1,6 @@
 # B33: the generation counter reveals a resumed memory snapshot
 
-[No message can reveal it](../b033-resumed-memory-snapshot.md), so the input must come from the hypervisor.
+[No message can reveal it](b033-resumed-memory-snapshot.md), so the input must come from the hypervisor.
 
 | Source | What user space can read | Used |
 | --- | --- | --- |
