@@ -11,7 +11,7 @@ use crate::{Limits, PackData, Result, SpoolContent, SpoolFile};
 
 const MAX_MEMORY_APPENDIX_SIZE: usize = 4 << 20;
 
-pub(crate) enum Content {
+pub enum Content {
     Memory(Bytes),
     File(SpoolContent),
     /// A range of the file of a stack of contents.
@@ -19,7 +19,7 @@ pub(crate) enum Content {
 }
 
 impl Content {
-    pub(crate) fn open_pack(data: &PackData) -> Self {
+    pub fn open_pack(data: &PackData) -> Self {
         match data {
             PackData::Memory(bytes) => Self::Memory(bytes.clone()),
             PackData::File(file) => Self::File(file.get_content().clone()),
@@ -58,7 +58,7 @@ impl Content {
         self.read_range(0..self.get_size())
     }
 
-    pub(crate) fn open_range(&self, range: Range<u64>) -> Box<dyn BufRead + '_> {
+    pub fn open_range(&self, range: Range<u64>) -> Box<dyn BufRead + '_> {
         match self {
             Self::Memory(bytes) => Box::new(&bytes[range.start as usize..range.end as usize]),
             Self::File(content) => Box::new(content.open_range(range)),

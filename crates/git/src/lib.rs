@@ -32,6 +32,7 @@ mod zlib;
 pub use audit::Auditor;
 pub use cache::{CacheKey, ObjectCache};
 pub use commit_builder::{BuiltCommit, CommitRequest, FileChange, build_commit};
+pub use content::Content;
 pub use entry::{
     Delta, EntryHeader, EntryScanner, EntrySource, IndexedPack, MAX_DELTA_DEPTH, MAX_TOLERATED_DELTA_DEPTH,
     MIN_DELTA_SIZE, ObjectKind, PackData, PackEntry, PackManifest, STALE_ENTRY_ERROR_KIND, StoredEntry,

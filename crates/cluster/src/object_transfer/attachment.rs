@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use refquorum_git::{IndexedPack, ObjectKind, PackData};
-use refquorum_storage::{InsertError, Pin};
+use refquorum_storage::{InsertError, Pin, Verification};
 use refquorum_types::ObjectId;
 use smallvec::SmallVec;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -64,13 +64,17 @@ pub(crate) fn encode_attachment(pack: &IndexedPack) -> Option<Bytes> {
 }
 
 /// Stores an attachment and returns its commits, or defers it. After a failure, the replica fetches the objects.
-pub(crate) fn store_attachment(target: &TransferTarget, attachment: Attachment) -> Option<PinnedObjects> {
+/// Returns the attachment itself if `verification` does not permit the time for its duplicates.
+pub(crate) fn try_store_attachment(
+    target: &TransferTarget,
+    attachment: Attachment,
+    verification: Verification,
+) -> Result<Option<PinnedObjects>, Attachment> {
     // An erasure that the sender did not know of may have removed these objects.
-    let _permit = target
-        .gate
-        .acquire_permit()
-        .ok()
-        .filter(|permit| permit.erasure_count <= attachment.erasure_count)?;
+    let permit = target.gate.acquire_permit().ok();
+    let Some(_permit) = permit.filter(|permit| permit.erasure_count <= attachment.erasure_count) else {
+        return Ok(None);
+    };
     let result = decode_prefix(&attachment.bytes)
         .map_err(|error| InsertError::InvalidManifest(error.to_string()))
         .map(|(manifest, data)| IndexedPack {
@@ -81,10 +85,11 @@ pub(crate) fn store_attachment(target: &TransferTarget, attachment: Attachment) 
             let commits =
                 pack.manifest.entries.iter().filter(|entry| entry.header.kind == ObjectKind::Commit);
             let oids = commits.map(|entry| entry.oid).collect();
-            Ok(PinnedObjects { pin: target.objects.insert_pack(pack)?, oids })
+            Ok(PinnedObjects { pin: target.objects.insert_replicated_pack(pack, verification)?, oids })
         });
     match &result {
         Ok(_) => {}
+        Err(InsertError::WouldBlock) => return Err(attachment),
         Err(InsertError::MissingPrerequisites(_)) => {
             if let Ok(permit) = target
                 .deferred_attachments
@@ -99,7 +104,12 @@ pub(crate) fn store_attachment(target: &TransferTarget, attachment: Attachment) 
         Err(InsertError::Io(error)) if error.kind() == std::io::ErrorKind::StorageFull => {}
         Err(error) => tracing::warn!(repository = ?target.id, %error, "cannot store a replicated pack"),
     }
-    result.ok()
+    Ok(result.ok())
+}
+
+/// Like [`try_store_attachment`], for any duplicates. Blocks.
+pub(crate) fn store_attachment(target: &TransferTarget, attachment: Attachment) -> Option<PinnedObjects> {
+    try_store_attachment(target, attachment, Verification::Unbounded).ok().flatten()
 }
 
 /// Stores the deferred attachments whose prerequisites have arrived.

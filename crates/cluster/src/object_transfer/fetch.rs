@@ -8,8 +8,8 @@ use foldhash::HashMap;
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use refquorum_git::{
-    CacheKey, IndexedPack, ObjectCache, ObjectReader, ShortagePolicy, charge_peer_pack, list_history,
-    read_peer_pack, write_peer_pack, write_scanned_peer_pack,
+    CacheKey, IndexedPack, ObjectCache, ObjectReader, Reservation, ShortagePolicy, charge_peer_pack,
+    list_history, read_peer_pack, write_peer_pack, write_scanned_peer_pack,
 };
 use refquorum_storage::{Pin, SpaceUse};
 use refquorum_transport::Body;
@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use super::attachment::retry_attachments;
+use super::pushed_pack::{PUSHED_PACK_PATH, PushedPack, PushedPackId};
 use super::throttle::MeteredReader;
 use super::{ObjectTransfer, TransferTarget};
 use crate::NodeContext;
@@ -150,13 +151,7 @@ impl ObjectTransfer {
             } else {
                 self.fetch_absent_objects(target, source, own_wants, haves, is_push).await
             };
-            drop(own_fetch);
-            target.transfers.0.lock().retain(|_, fetch| fetch.has_changed().is_ok());
-            result?;
-            if !target.deferred_attachments.is_empty() {
-                let target = target.clone();
-                self.context.run_blocking(move || retry_attachments(&target)).await;
-            }
+            self.finish_transfer(target, own_fetch, result).await?;
             for mut other in other_fetches {
                 other.changed().await.ok();
             }
@@ -164,11 +159,66 @@ impl ObjectTransfer {
             self.trace_damage(target, wants).await?;
             RpcResult::Ok(pin)
         };
-        let report_error = |error: &_| {
-            self.context.counters.failed_fetches.inc();
-            tracing::warn!(repository = ?target.id, %source, %error, "cannot fetch objects");
+        fetch.await.inspect_err(|error| self.report_failed_fetch(target, source, error))
+    }
+
+    /// Inserts the pack `id` of a push of `wants` that `source` coordinates, even if they are present, and returns
+    /// a pin of `wants` from before the insertion. After the end of the push, `source` generates a pack from `haves` instead.
+    pub(crate) async fn pull_pushed_pack(
+        self: &Arc<Self>,
+        target: &Arc<TransferTarget>,
+        source: NodeId,
+        id: PushedPackId,
+        wants: Vec<ObjectId>,
+        mut haves: Vec<ObjectId>,
+    ) -> RpcResult<Pin> {
+        let _permit = target.gate.acquire_permit()?;
+        let _haves_pin = self.retain_stored_objects(target, &mut haves).await?;
+        let pin = self.pin_objects(target, wants.clone()).await?;
+        let (own_fetch, receiver) = watch::channel(());
+        target.transfers.0.lock().extend(pin.get_missing().iter().map(|oid| (*oid, receiver.clone())));
+        let request = PackRequest {
+            repository: target.id.clone(),
+            wants,
+            haves: haves.clone(),
+            boundary: Boundary::Guessed,
         };
-        fetch.await.inspect_err(report_error)
+        let pull = async {
+            self.wait_for_pack_capacity(&target.id).await?;
+            let body = self.context.request_stream(source, PUSHED_PACK_PATH, &(id, request)).await?;
+            let (pack, _reservation) = self.download_peer_pack(body, Purpose::CatchUp).await?;
+            let prerequisites = self.pin_objects(target, pack.manifest.prerequisites.clone()).await?;
+            if !prerequisites.is_complete() {
+                self.fetch_absent_objects(target, source, prerequisites.get_missing().to_vec(), haves, true)
+                    .await?;
+            }
+            let objects = target.objects.clone();
+            Ok(self.context.run_blocking(move || objects.insert_pack(pack).map(drop)).await?)
+        };
+        let result = self.finish_transfer(target, own_fetch, pull.await).await;
+        result.map(|()| pin).inspect_err(|error| self.report_failed_fetch(target, source, error))
+    }
+
+    /// Wakes the fetches that wait for `own_fetch`. After a success, stores the attachments that it has made complete.
+    async fn finish_transfer(
+        &self,
+        target: &Arc<TransferTarget>,
+        own_fetch: watch::Sender<()>,
+        result: RpcResult<()>,
+    ) -> RpcResult<()> {
+        drop(own_fetch);
+        target.transfers.0.lock().retain(|_, fetch| fetch.has_changed().is_ok());
+        result?;
+        if !target.deferred_attachments.is_empty() {
+            let target = target.clone();
+            self.context.run_blocking(move || retry_attachments(&target)).await;
+        }
+        Ok(())
+    }
+
+    fn report_failed_fetch(&self, target: &TransferTarget, source: NodeId, error: &dyn std::fmt::Display) {
+        self.context.counters.failed_fetches.inc();
+        tracing::warn!(repository = ?target.id, %source, %error, "cannot fetch objects");
     }
 
     /// Pins those of `oids` that are present, on a blocking thread if they are many.
@@ -271,13 +321,19 @@ impl ObjectTransfer {
     }
 
     async fn request_pack(&self, source: NodeId, request: PackRequest) -> RpcResult<Body> {
+        self.wait_for_pack_capacity(&request.repository).await?;
+        self.context.request_stream(source, PACK_PATH, &request).await
+    }
+
+    /// Fails without disk space for `repository`, and waits for a long backlog of the index.
+    async fn wait_for_pack_capacity(&self, repository: &RepositoryId) -> io::Result<()> {
         let storage = &self.context.storage;
         let get_use = |growth_bytes| SpaceUse::ReplicatedObjects { growth_bytes };
-        storage.open_objects(&request.repository).check_growth(storage.get_disk_space(), 0, 0, get_use)?;
+        storage.open_objects(repository).check_growth(storage.get_disk_space(), 0, 0, get_use)?;
         if storage.get_backlog_bytes() > MAX_BACKLOG_BYTES {
             storage.wait_until_indexed(storage.get_last_position()).await;
         }
-        self.context.request_stream(source, PACK_PATH, &request).await
+        Ok(())
     }
 
     /// Downloads a pack, and stores it once the channels of `dependencies` have closed.
@@ -288,6 +344,20 @@ impl ObjectTransfer {
         dependencies: Vec<watch::Receiver<()>>,
         purpose: Purpose,
     ) -> RpcResult<()> {
+        let ((pack, _reservation), objects) =
+            (self.download_peer_pack(body, purpose).await?, target.objects.clone());
+        for mut dependency in dependencies {
+            dependency.changed().await.ok();
+        }
+        Ok(self.context.run_blocking(move || objects.insert_pack(pack).map(drop)).await?)
+    }
+
+    /// Also returns the reservation of the pack's memory.
+    async fn download_peer_pack(
+        self: &Arc<Self>,
+        body: Body,
+        purpose: Purpose,
+    ) -> RpcResult<(IndexedPack, Reservation)> {
         let (transfer, (sender, pack)) = (self.clone(), TaskHandle::create_channel());
         let reservation = self.context.memory_budget.create_reservation(ShortagePolicy::WaitOrExceed);
         let receive_pack = move |reader: &mut dyn BufRead| {
@@ -297,11 +367,7 @@ impl ObjectTransfer {
         self.context
             .environment
             .consume_body(body, Box::new(move |reader| _ = sender.send(receive_pack(reader))));
-        let ((pack, _reservation), objects) = (pack.await?, target.objects.clone());
-        for mut dependency in dependencies {
-            dependency.changed().await.ok();
-        }
-        Ok(self.context.run_blocking(move || objects.insert_pack(pack).map(drop)).await?)
+        pack.await
     }
 
     /// Applies `copy_rate` and the disk reserve to the bytes of `reader`.
@@ -333,15 +399,26 @@ impl ObjectTransfer {
 
     pub(super) async fn serve_pack(self: Arc<Self>, body: Body) -> RpcResult<Body> {
         let request: PackRequest = read_value(body).await?;
+        let pack = self.pushed_packs.find_pack(|pack| pack.satisfies_request(&request));
+        Ok(self.produce_pack(pack, request))
+    }
+
+    pub(super) async fn serve_pushed_pack(self: Arc<Self>, body: Body) -> RpcResult<Body> {
+        let (id, request): (PushedPackId, PackRequest) = read_value(body).await?;
+        let pack = self.pushed_packs.find_pack(|pack| pack.id == id && pack.repository == request.repository);
+        Ok(self.produce_pack(pack, request))
+    }
+
+    fn produce_pack(self: Arc<Self>, pushed_pack: Option<Arc<PushedPack>>, request: PackRequest) -> Body {
         let (environment, repository) = (self.context.environment.clone(), request.repository.clone());
-        Ok(environment.produce_body(Box::new(move |writer| {
-            let result = match self.pushed_packs.find_pack(&request) {
+        environment.produce_body(Box::new(move |writer| {
+            let result = match pushed_pack {
                 Some(pack) => pack.data.write_pack(writer).map_err(Into::into),
                 None => request.write_response(&self.context, &self.object_cache, writer),
             };
             result
                 .inspect_err(|error| tracing::warn!(?repository, %error, "cannot send objects to a peer"))
                 .is_ok()
-        })))
+        }))
     }
 }

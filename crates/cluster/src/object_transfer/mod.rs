@@ -10,6 +10,7 @@ mod plan;
 pub(crate) mod pushed_pack;
 pub(crate) mod repair;
 mod throttle;
+mod version_6;
 
 use std::io;
 use std::sync::Arc;
@@ -17,16 +18,16 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use refquorum_git::{BasePackOptions, CacheKey, Limits, ObjectCache, ObjectReader, SpaceCheck};
+use refquorum_git::{BasePackOptions, CacheKey, IndexedPack, Limits, ObjectCache, ObjectReader, SpaceCheck};
 use refquorum_storage::ObjectStore;
 use refquorum_storage::SpaceUse;
-use refquorum_types::{GroupId, NodeId, RepositoryId};
+use refquorum_types::{GroupId, NodeId, ObjectId, RepositoryId};
 use tokio::sync::Semaphore;
 
 use self::attachment::{DeferredAttachments, MAX_DEFERRED_BYTES};
 use self::fetch::{PACK_PATH, Transfers};
 use self::insertion_gate::InsertionGate;
-use self::pushed_pack::PushedPacks;
+use self::pushed_pack::{PushedPack, PushedPackId, PushedPacks};
 use self::repair::RepairQueue;
 use self::throttle::Throttle;
 use crate::NodeContext;
@@ -42,7 +43,7 @@ pub(crate) struct ObjectTransfer {
     pub context: Arc<NodeContext>,
     pub object_cache: ObjectCache,
     pub pack_limits: Limits,
-    pub pushed_packs: PushedPacks,
+    pushed_packs: PushedPacks,
     pub repairs: Arc<RepairQueue>,
     copy_throttle: Throttle,
     fetch_permits: Mutex<HashMap<NodeId, Arc<Semaphore>>>,
@@ -68,6 +69,9 @@ impl Service for ObjectTransfer {
 
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
         router.add_route(PACK_PATH, self, |transfer, _caller, body| transfer.serve_pack(body));
+        router.add_route(pushed_pack::PUSHED_PACK_PATH, self, |transfer, _caller, body| {
+            transfer.serve_pushed_pack(body)
+        });
         router.add_route(pack_copy::PACK_FILES_PATH, self, |transfer, _caller, body| {
             transfer.serve_pack_files(body)
         });
@@ -125,6 +129,17 @@ impl ObjectTransfer {
             deferred_attachments: DeferredAttachments::new(self.deferred_bytes.clone()),
             gate: InsertionGate::default(),
         })
+    }
+
+    /// Offers the pack of a push of `new_oids` to the replicas until the result is dropped.
+    pub fn offer_pushed_pack(
+        &self,
+        repository: &RepositoryId,
+        pack: &IndexedPack,
+        new_oids: &[ObjectId],
+    ) -> refquorum_git::Result<Arc<PushedPack>> {
+        let id = PushedPackId(self.context.environment.generate_random());
+        self.pushed_packs.register_pack(id, repository, pack, new_oids, &self.pack_limits.temporary_directory)
     }
 
     pub fn build_reader<'a>(&'a self, target: &'a TransferTarget) -> ObjectReader<'a> {

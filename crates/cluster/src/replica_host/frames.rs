@@ -5,13 +5,15 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use refquorum_replication::Message;
+use refquorum_storage::Verification;
 use refquorum_types::{Epoch, NodeId, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use super::{Event, ReplicaHandle, ReplicaHost};
 use crate::encoding::{decode_value, encode_value};
+use crate::environment::BlockingPool;
 use crate::membership::RunPosition;
-use crate::object_transfer::attachment::{Attachment, store_attachment};
+use crate::object_transfer::attachment::{Attachment, store_attachment, try_store_attachment};
 
 /// How long a frame of a newer epoch waits for this node to adopt that epoch.
 const EPOCH_TIMEOUT: Duration = Duration::from_millis(200);
@@ -138,7 +140,18 @@ impl ReplicaHost {
             return;
         } else {
             let received_at = tokio::time::Instant::now();
-            store_attachment(&handle.transfer, Attachment { bytes: attachment, received_at, erasure_count })
+            let attachment = Attachment { bytes: attachment, received_at, erasure_count };
+            match try_store_attachment(&handle.transfer, attachment, Verification::Bounded) {
+                Ok(objects) => objects,
+                Err(attachment) => {
+                    let (replicas, handle) = (self.clone(), handle.clone());
+                    self.context.run_in_pool(BlockingPool::NormalPriority, move || {
+                        let objects = store_attachment(&handle.transfer, attachment);
+                        replicas.submit_events(&handle, [Event::Message { sender, epoch, message, objects }]);
+                    });
+                    return;
+                }
+            }
         };
         self.submit_without_flush(handle, [Event::Message { sender, epoch, message, objects }]);
     }

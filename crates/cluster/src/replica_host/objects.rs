@@ -7,13 +7,14 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
 use refquorum_replication::{FetchKind, FetchRequest, Replica};
 use refquorum_storage::Pin;
-use refquorum_types::{NodeId, ObjectId, QUORUM_SIZE, RepositoryId};
+use refquorum_types::{ClusterVersion, NodeId, ObjectId, QUORUM_SIZE, RepositoryId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::{Event, ReplicaHandle, ReplicaHost};
 use crate::Result;
 use crate::object_transfer::disk_space::{FULL_DISK_RETRY_DELAY, is_storage_full};
+use crate::object_transfer::pushed_pack::PushedPackId;
 use crate::rpc::{Rpc, RpcResult, Service};
 
 /// Spares a full replica the download of objects that do not fit, unless another replica fails or is slow.
@@ -25,6 +26,9 @@ pub(crate) struct PullObjects {
     repository: RepositoryId,
     wants: Vec<ObjectId>,
     haves: Vec<ObjectId>,
+    /// The pack that the receiver inserts first, even if it has `wants`. Needs cluster version 7.
+    #[serde(with = "refquorum_types::added_field")]
+    pushed_pack_id: Option<PushedPackId>,
 }
 
 impl Rpc for PullObjects {
@@ -34,9 +38,11 @@ impl Rpc for PullObjects {
     type Response = bool;
 
     async fn execute(self, replicas: &Arc<ReplicaHost>, caller: NodeId) -> RpcResult<bool> {
-        let Self { repository, wants, haves } = self;
+        let Self { repository, wants, haves, pushed_pack_id } = self;
         let (task_replicas, handle) = (replicas.clone(), replicas.open_acceptor_replica(&repository).await?);
-        if replicas.transfer.pin_objects(&handle.transfer, wants.clone()).await?.is_complete() {
+        if pushed_pack_id.is_none()
+            && replicas.transfer.pin_objects(&handle.transfer, wants.clone()).await?.is_complete()
+        {
             return Ok(true);
         }
         // When the caller has enough copies it disconnects. That leaves a fetch that has not begun to the catch-up,
@@ -44,6 +50,14 @@ impl Rpc for PullObjects {
         let permit = replicas.transfer.wait_for_fetch_permit(caller).await;
         let fetch = async move {
             let _permit = permit;
+            let mut _pin = None;
+            if let Some(id) = pushed_pack_id {
+                let (transfer, haves) =
+                    (&task_replicas.transfer, [haves.clone(), list_common_tips(&handle)].concat());
+                _pin = Some(
+                    transfer.pull_pushed_pack(&handle.transfer, caller, id, wants.clone(), haves).await?,
+                );
+            }
             task_replicas.fetch_objects(&handle, caller, wants, haves, true).await
         };
         let pin = replicas.context.spawn_task(fetch).await;
@@ -60,10 +74,12 @@ impl ReplicaHost {
         handle: &ReplicaHandle,
         wants: Vec<ObjectId>,
         haves: Vec<ObjectId>,
+        pushed_pack_id: Option<PushedPackId>,
         own_copy: impl Future<Output = bool>,
         spare_nodes: &[NodeId],
     ) -> Result<()> {
-        let request = PullObjects { repository: handle.id.clone(), wants, haves };
+        let pushed_pack_id = pushed_pack_id.filter(|_| self.context.has_version(ClusterVersion::V7));
+        let request = PullObjects { repository: handle.id.clone(), wants, haves, pushed_pack_id };
         let peers = self.context.list_responsive_replicas(handle.id.group).into_iter();
         let wait_if_spare = async |node| {
             if spare_nodes.contains(&node) {

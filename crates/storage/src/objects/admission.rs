@@ -6,6 +6,7 @@ use std::io;
 use refquorum_git::{EntrySource, IndexedPack, PackData};
 use refquorum_types::LogPosition;
 
+use super::duplicates::{DuplicateVerifier, Verification};
 use super::insert::is_logged;
 use super::{ObjectStore, Pin};
 use crate::{DiskSpace, InsertError, SpaceUse};
@@ -25,10 +26,28 @@ pub fn get_stored_size(pack: &IndexedPack) -> u64 {
 
 impl ObjectStore {
     /// Checks the prerequisites, makes the objects visible and pins them and the prerequisites.
-    /// The pack is durable once any later log record is. A file pack blocks on I/O.
+    /// It verifies the objects that are stored already, and replaces the damaged ones.
+    /// The pack is durable once any later log record is. A file pack and duplicates block on I/O.
     pub fn insert_pack(&self, pack: IndexedPack) -> Result<Pin, InsertError> {
-        self.check_pack(&pack, |growth_bytes| SpaceUse::ReplicatedObjects { growth_bytes })?;
-        self.store_pack(pack)
+        self.insert_replicated_pack(pack, Verification::Unbounded)
+    }
+
+    /// Like [`Self::insert_pack`], with the given limit for the duplicates.
+    pub fn insert_replicated_pack(
+        &self,
+        pack: IndexedPack,
+        verification: Verification,
+    ) -> Result<Pin, InsertError> {
+        let result = self.check_pack(&pack, |growth_bytes| SpaceUse::ReplicatedObjects { growth_bytes });
+        if matches!(result, Err(InsertError::Io(_))) {
+            // A replica without space for the pack can still vote if it has the new values.
+            let mut duplicates = Vec::new();
+            for entry in &pack.manifest.entries {
+                duplicates.extend(self.find_entry(&entry.oid)?.map(|stored| (entry, stored)));
+            }
+            DuplicateVerifier::new(self).record_damaged_objects(&duplicates, verification)?;
+        }
+        result.and_then(|()| self.store_pack(pack, verification))
     }
 
     /// Like [`Self::insert_pack`], for the pack of a client. `max_stored_size` limits the repository's bytes.
@@ -38,7 +57,7 @@ impl ObjectStore {
         max_stored_size: Option<u64>,
     ) -> Result<Pin, InsertError> {
         self.check_pack(&pack, |growth_bytes| SpaceUse::PushedObjects { growth_bytes })?;
-        let Some(limit) = max_stored_size else { return self.store_pack(pack) };
+        let Some(limit) = max_stored_size else { return self.store_pack(pack, Verification::Unbounded) };
         // The objects that the insertion skips do not count, so they must stay until then.
         let _pin = self.register_pin(pack.manifest.entries.iter().map(|entry| entry.oid).collect());
         // `store_new_entries` compares a logged pack only with the young tier.
@@ -50,10 +69,10 @@ impl ObjectStore {
             }
         }
         if pack_bytes == 0 {
-            return self.store_pack(pack);
+            return self.store_pack(pack, Verification::Unbounded);
         }
         self.reserve_bytes(pack_bytes, limit)?;
-        let result = self.store_pack(pack);
+        let result = self.store_pack(pack, Verification::Unbounded);
         self.unindexed_bytes.lock().insertions.push_back((self.engine.log.get_last_position(), pack_bytes));
         result
     }

@@ -12,6 +12,7 @@ use refquorum_git::{
 use refquorum_types::{ObjectFormat, ObjectId};
 
 use super::census::{Census, Marks, Rank};
+use super::duplicates::DuplicateVerifier;
 use super::garbage::Garbage;
 use super::pin::{Roots, SupersededStreams};
 use super::{ObjectStore, OidSet, convert_git_error, select_base};
@@ -66,11 +67,15 @@ impl IndexedSource<'_> {
         self.old_roots.lock().extend(oids.filter(|oid| !self.census.find_candidates(oid).is_empty()));
     }
 
-    fn find_young_entry(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
+    fn pace_lookup(&self) {
         self.pacer.pace_task();
         if self.lookup_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(LOOKUPS_PER_ROOT_SHRINK) {
             self.shrink_untraced_roots();
         }
+    }
+
+    fn find_young_entry(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
+        self.pace_lookup();
         if !self.is_census_outdated.load(Ordering::Relaxed)
             && let Some((_, entry)) = self.census.find_entry(oid, self.census.find_candidates(oid))?
         {
@@ -252,6 +257,25 @@ impl Collection<'_> {
         Ok(true)
     }
 
+    /// Keeps, like a pinned object, each unmarked one whose packed entry is damaged. The trace stops at packed objects,
+    /// so such an object may be reachable.
+    fn keep_duplicates_of_damaged_entries(&mut self) -> io::Result<()> {
+        let (packs, verifier) = (self.store.load_packs()?, DuplicateVerifier::new(self.store));
+        if packs.count_packs() == 0 {
+            return Ok(());
+        }
+        for rank in self.reachable.get_marks().iterate_unmarked() {
+            self.source.pace_lookup();
+            let entry = self.source.census.entries.read_entry(rank as usize)?;
+            if let Some(oldest) = packs.find_oldest_entry(&entry.oid, usize::MAX)?
+                && verifier.repair_packed_entry(&oldest.entry, &entry)?
+            {
+                self.source.old_roots.lock().insert(entry.oid);
+            }
+        }
+        self.revive_roots().map(drop)
+    }
+
     /// Returns whether a short check without I/O shows that no untraced root is garbage.
     fn are_roots_marked(&self, untraced_roots: &[Roots]) -> bool {
         let marks = self.reachable.get_marks();
@@ -265,6 +289,7 @@ impl Collection<'_> {
     fn delete_garbage(mut self) -> io::Result<CollectionResult> {
         // The pins are traced after the census, because an insertion pins its objects before they are stored.
         self.revive_roots()?;
+        self.keep_duplicates_of_damaged_entries()?;
         let marks = self.reachable.get_marks();
         if marks.iterate_unmarked().next().is_none() {
             return Ok(self.result);

@@ -1,6 +1,6 @@
 //! Stores and deletes entries.
 //!
-//! A duplicate never replaces a stored entry. Every delta is thus stored after its base, which rules out
+//! A duplicate replaces only a damaged entry, and is then stored whole. Every delta is thus stored after its base, which rules out
 //! delta cycles. Maintenance only replaces an entry with a copy of itself, the whole object, or a delta against a whole entry.
 //! A small insertion ignores the packs, so it can duplicate a packed object: see [`super::select_base`].
 
@@ -9,12 +9,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use refquorum_git::{
-    EntrySource, IndexedPack, MAX_TOLERATED_DELTA_DEPTH, PackData, PackEntry, SpooledEntries, StoredEntry,
-    TemporaryFile,
+    Content, EntrySource, IndexedPack, MAX_TOLERATED_DELTA_DEPTH, PackData, PackEntry, SpooledEntries,
+    StoredEntry, TemporaryFile,
 };
 use refquorum_types::{LogPosition, ObjectId};
 
 use super::data_files::HiddenState;
+use super::duplicates::{DuplicateVerifier, Verification};
 use super::overlay::{Overlay, StoredBatch};
 use super::registry::OverlayChange;
 use super::spool_writeback::write_back_gradually;
@@ -51,9 +52,27 @@ enum Replaced {
     },
 }
 
+/// The indexed entries of some oids, read outside the lock of the overlay.
+struct IndexLookup {
+    indexed_position: LogPosition,
+    entries: io::Result<Vec<Option<StoredEntry>>>,
+}
+
+/// The state of one insertion across its records.
+struct Insertion<'a> {
+    verifier: DuplicateVerifier<'a>,
+    verification: Verification,
+    /// The entries of the pack whose stored objects are damaged.
+    replacements: Vec<PackEntry>,
+}
+
 impl ObjectStore {
     /// Inserts a pack that [`Self::insert_pack`] has admitted.
-    pub(super) fn store_pack(&self, pack: IndexedPack) -> Result<Pin, InsertError> {
+    pub(super) fn store_pack(
+        &self,
+        pack: IndexedPack,
+        verification: Verification,
+    ) -> Result<Pin, InsertError> {
         if self.engine.log.is_closed() {
             return Err(create_stopped_error().into());
         }
@@ -73,9 +92,12 @@ impl ObjectStore {
         self.schedule_collection();
         let has_deep_chain =
             manifest.entries.iter().any(|entry| entry.header.get_depth() > MAX_TOLERATED_DELTA_DEPTH);
+        let content = Content::open_pack(&data);
+        let insertion =
+            &mut Insertion { verifier: DuplicateVerifier::new(self), verification, replacements: Vec::new() };
         match self.prepare_payload(data)? {
             Payload::File { file, .. } if manifest.entries.len() > MAX_RECORD_ENTRY_COUNT => {
-                self.insert_bulk(file, manifest.entries).inspect_err(|_| {
+                self.insert_bulk(file, manifest.entries, insertion).inspect_err(|_| {
                     // The erasure finds a file by its records, and the insertion may have appended none.
                     self.discard_payload(
                         &mut self.overlay.write(),
@@ -85,8 +107,10 @@ impl ObjectStore {
                     self.engine.data_files.abandon_file(file);
                 })?
             }
-            payload => _ = self.store_new_entries(&manifest.entries, payload)?,
+            payload => _ = self.store_new_entries(&manifest.entries, payload, insertion)?,
         }
+        // The base of a replacement may be a new object, which is visible only now.
+        self.repair_entries(&insertion.replacements, &content)?;
         if has_deep_chain {
             self.report_deep_chain();
         }
@@ -125,7 +149,12 @@ impl ObjectStore {
 
     /// A hidden entry counts as absent, so another insertion overwrites it. That is harmless for a visible
     /// entry, but a second hidden one would leave a hole in this pack: hence the lock.
-    fn insert_bulk(&self, file: u64, entries: Vec<PackEntry>) -> io::Result<()> {
+    fn insert_bulk(
+        &self,
+        file: u64,
+        entries: Vec<PackEntry>,
+        insertion: &mut Insertion<'_>,
+    ) -> Result<(), InsertError> {
         // The entries leave memory before the memtables fill.
         let spooled = SpooledEntries::from_entries(&entries, &self.engine.directory.spool);
         let (spooled, chunk_count) =
@@ -142,7 +171,7 @@ impl ObjectStore {
                 self.engine.block_until_indexed(positions[index])?;
             }
             let payload = Payload::File { file, is_hidden: true };
-            positions.push(self.store_new_entries(chunk, payload)?);
+            positions.push(self.store_new_entries(chunk, payload, insertion)?);
         }
         let _overlay = self.overlay.write();
         self.engine.append_header(&Header::PublishFile { file });
@@ -150,16 +179,42 @@ impl ObjectStore {
         Ok(())
     }
 
-    /// Stores those of the pinned `entries` that are absent. Only a file, whose insertion blocks anyway, is compared
-    /// with the packs.
-    fn store_new_entries(&self, entries: &[PackEntry], payload: Payload) -> io::Result<LogPosition> {
-        let compared_entries = if matches!(payload, Payload::File { .. }) { entries } else { &[] };
-        let is_packed = |entry: &PackEntry| Ok(self.find_packed_entry(&entry.oid)?.is_some());
-        let are_packed: Vec<_> = (compared_entries.iter().map(is_packed).collect::<io::Result<_>>())
+    /// Stores those of the pinned `entries` that are absent, and verifies the stored entries of the others. Only a file,
+    /// whose insertion blocks anyway, is compared with the packs.
+    fn store_new_entries(
+        &self,
+        entries: &[PackEntry],
+        payload: Payload,
+        insertion: &mut Insertion<'_>,
+    ) -> Result<LogPosition, InsertError> {
+        let (lookup, is_file) = (self.look_up_entries(entries), matches!(payload, Payload::File { .. }));
+        let mut are_packed = Vec::new();
+        let mut verify_duplicates = || {
+            let mut duplicates = Vec::new();
+            // An entry that only the overlay has is too recent to need a verification.
+            for (entry, indexed) in entries.iter().zip(lookup.entries.iter().flatten()) {
+                let is_compared = is_file || self.is_object_damaged(&entry.oid);
+                let packed = if is_compared { self.find_packed_entry(&entry.oid)? } else { None };
+                are_packed.extend(is_file.then_some(packed.is_some()));
+                let stored = indexed.filter(|indexed| self.is_visible(indexed)).or(packed);
+                duplicates.extend(stored.map(|stored| (entry, stored)));
+            }
+            insertion.verifier.record_damaged_objects(&duplicates, insertion.verification)
+        };
+        let replacements = verify_duplicates()
             .inspect_err(|_| self.discard_payload(&mut self.overlay.write(), entries, &payload))?;
-        self.store_entries(entries, payload, |index, current| {
+        insertion.replacements.extend(replacements);
+        Ok(self.store_after_lookup(entries, lookup, payload, |index, current| {
             current.is_none() && are_packed.get(index) != Some(&true)
-        })
+        })?)
+    }
+
+    /// For a new oid, the lookup ends at the memtable and the Bloom filters.
+    fn look_up_entries(&self, entries: &[PackEntry]) -> IndexLookup {
+        IndexLookup {
+            indexed_position: self.engine.index_queue.get_indexed_position(),
+            entries: self.engine.index.get_entries(&self.repository, entries.iter().map(|entry| &entry.oid)),
+        }
     }
 
     /// Atomically stores each entry for which `should_store`, given its index and the current visible entry
@@ -170,18 +225,22 @@ impl ObjectStore {
         payload: Payload,
         should_store: impl Fn(usize, Option<&StoredEntry>) -> bool,
     ) -> io::Result<LogPosition> {
-        let engine = &self.engine;
-        // The lookups run outside the lock. For a new oid they end at the memtable and the Bloom filters.
-        let find_indexed =
-            || engine.index.get_entries(&self.repository, entries.iter().map(|entry| &entry.oid));
-        let indexed_position = engine.index_queue.get_indexed_position();
-        let mut result = find_indexed();
+        self.store_after_lookup(entries, self.look_up_entries(entries), payload, should_store)
+    }
+
+    fn store_after_lookup(
+        &self,
+        entries: &[PackEntry],
+        mut lookup: IndexLookup,
+        payload: Payload,
+        should_store: impl Fn(usize, Option<&StoredEntry>) -> bool,
+    ) -> io::Result<LogPosition> {
         let mut overlay = self.overlay.write();
-        if overlay.evicted_position > indexed_position {
-            result = result.and_then(|_| find_indexed());
+        if overlay.evicted_position > lookup.indexed_position && lookup.entries.is_ok() {
+            lookup = self.look_up_entries(entries);
         }
         let indexed_entries =
-            result.inspect_err(|_| self.discard_payload(&mut overlay, entries, &payload))?;
+            lookup.entries.inspect_err(|_| self.discard_payload(&mut overlay, entries, &payload))?;
 
         let mut replaced = Replaced::Nothing;
         let mut selected = Vec::with_capacity(entries.len());

@@ -9,6 +9,7 @@ mod compaction;
 mod damage;
 mod damage_trace;
 mod data_files;
+mod duplicates;
 mod entry_list;
 mod file_tails;
 mod garbage;
@@ -36,6 +37,7 @@ pub(crate) use compaction::{
 };
 pub(crate) use damage::{Damage, DamageTable};
 pub(crate) use data_files::{DataFiles, DataWriter};
+pub use duplicates::Verification;
 pub use insert::MAX_LOGGED_PACK_BYTES;
 pub use packed::{InstalledPacks, OfferedPack, ReceivedPack};
 pub use pin::Pin;
@@ -204,6 +206,36 @@ impl ObjectStore {
         Ok(entries)
     }
 
+    /// Reads the stream of `entry`, wherever it has moved. Passes a current entry whose bytes are lost to `report_loss`.
+    fn read_current_location(
+        &self,
+        entry: &StoredEntry,
+        start: u64,
+        buffer: &mut [u8],
+        report_loss: impl FnOnce(&StoredEntry),
+    ) -> io::Result<()> {
+        let mut entry = *entry;
+        loop {
+            let error = match self.read_location(&entry, start, buffer) {
+                Err(error) if is_data_loss(&error) => error,
+                result => return result,
+            };
+            let current_entries = self.list_current_entries(&entry.oid)?;
+            if current_entries.contains(&entry) {
+                report_loss(&entry);
+                return Err(error);
+            }
+            let identify_stream = |StoredEntry { header, .. }: &StoredEntry| {
+                (header.crc32, header.compressed_size, header.delta.map(|delta| delta.base))
+            };
+            match current_entries.into_iter().find(|moved| identify_stream(moved) == identify_stream(&entry))
+            {
+                Some(moved) => entry = moved,
+                None => return self.read_superseded_stream(&entry, start, buffer),
+            }
+        }
+    }
+
     fn read_superseded_stream(&self, entry: &StoredEntry, start: u64, buffer: &mut [u8]) -> io::Result<()> {
         let key = (entry.oid, entry.header.crc32);
         let location =
@@ -253,26 +285,7 @@ impl EntrySource for ObjectStore {
                 entry.oid
             )));
         }
-        let mut entry = *entry;
-        loop {
-            let error = match self.read_location(&entry, start, buffer) {
-                Err(error) if is_data_loss(&error) => error,
-                result => return result,
-            };
-            let current_entries = self.list_current_entries(&entry.oid)?;
-            if current_entries.contains(&entry) {
-                self.report_corruption(&entry);
-                return Err(error);
-            }
-            let identify_stream = |StoredEntry { header, .. }: &StoredEntry| {
-                (header.crc32, header.compressed_size, header.delta.map(|delta| delta.base))
-            };
-            match current_entries.into_iter().find(|moved| identify_stream(moved) == identify_stream(&entry))
-            {
-                Some(moved) => entry = moved,
-                None => return self.read_superseded_stream(&entry, start, buffer),
-            }
-        }
+        self.read_current_location(entry, start, buffer, |lost| self.report_corruption(lost))
     }
 
     fn report_corruption(&self, entry: &StoredEntry) {

@@ -1,20 +1,21 @@
-//! Replaces damaged entries with copies from a peer.
+//! Replaces damaged entries with copies from a peer, from a push or from the store itself.
 
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 
 use foldhash::HashMap;
 use refquorum_git::object::visit_links;
 use refquorum_git::{
-    CacheKey, EntrySource, IndexedPack, ObjectCache, ObjectKind, ObjectReader, PackData, PackEntry,
-    StoredEntry,
+    CacheKey, Content, EntrySource, IndexedPack, ObjectCache, ObjectKind, ObjectReader, PackData, PackEntry,
+    StoredEntry, TemporaryFile,
 };
 use refquorum_types::{ObjectFormat, ObjectId};
 
-use super::insert::check_manifest;
-use super::{Damage, ObjectStore, OidSet, convert_git_error};
+use super::insert::{MAX_LOGGED_PACK_BYTES, Payload, check_manifest};
+use super::{COPY_CHUNK_BYTES, Damage, ObjectStore, convert_git_error};
+use crate::SpaceUse;
 use crate::error::is_data_loss;
 
-const OBJECT_CACHE_BYTES: u64 = 16 << 20;
+pub(super) const OBJECT_CACHE_BYTES: u64 = 16 << 20;
 /// The `file` of an entry that is in the pack and not in the store.
 const PACK_FILE: u64 = u64::MAX;
 
@@ -24,67 +25,124 @@ impl ObjectStore {
     pub fn repair_pack(&self, pack: IndexedPack) -> io::Result<u64> {
         check_manifest(&pack).map_err(io::Error::other)?;
         let _guard = self.maintenance_lock.lock();
-        let entries = pack.manifest.entries.iter().map(|entry| (entry.oid, entry)).collect();
-        let source = PackSource { store: self, entries, data: &pack.data };
+        let repaired_count = self.repair_entries(&pack.manifest.entries, &Content::open_pack(&pack.data))?;
+        self.engine.block_until_all_indexed().map(|()| repaired_count)
+    }
+
+    /// Like [`Self::repair_pack`], for `entries` of `data`. The caller holds `maintenance_lock` or pins the objects.
+    pub(super) fn repair_entries(&self, entries: &[PackEntry], data: &Content) -> io::Result<u64> {
+        if entries.is_empty() {
+            return Ok(0);
+        }
+        let source = PackSource {
+            store: self,
+            entries: entries.iter().map(|entry| (entry.oid, entry)).collect(),
+            data,
+        };
         let cache = ObjectCache::new(OBJECT_CACHE_BYTES);
         let reader = ObjectReader::new(&source, &cache, CacheKey::from_repository(&self.repository));
-        let mut damaged_entries = Vec::new();
-        let mut whole_oids = OidSet::default();
         let mut repaired_count = 0;
-        for entry in &pack.manifest.entries {
-            let unreadable_entries = self.list_unreadable_entries(&entry.oid)?;
-            if unreadable_entries.is_empty() {
-                continue;
+        for copy in entries.iter().map(locate_in_pack) {
+            let unreadable_entries = self.list_unreadable_entries(&copy.oid)?;
+            if !unreadable_entries.is_empty() {
+                if !reader.verify_hash(&copy).map_err(convert_git_error)? {
+                    return Err(io::Error::other(format!(
+                        "the copy of object {} has another hash",
+                        copy.oid
+                    )));
+                }
+                // The record of the damaged pack precedes the copy, which the collector keeps because of it.
+                unreadable_entries.iter().for_each(|entry| self.request_pack_repair(entry));
+                self.store_whole_copy(&source, &cache, &copy)?;
+                repaired_count += 1;
             }
-            if !reader.verify_hash(&locate_in_pack(entry)).map_err(convert_git_error)? {
-                return Err(io::Error::other(format!("the copy of object {} has another hash", entry.oid)));
-            }
-            // The record of the damaged pack precedes the copy, which the collector keeps because of it.
+            self.clear_damage(Damage::Object(copy.oid));
             unreadable_entries.iter().for_each(|entry| self.request_pack_repair(entry));
-            damaged_entries.extend(unreadable_entries);
-            repaired_count += 1;
-            if entry.header.delta.is_none() {
-                whole_oids.insert(entry.oid);
-                continue;
-            }
-            // The peer's delta could form a cycle with the stored ones, so the object is stored whole.
-            let (header, stream) =
-                reader.encode_whole_entry(&locate_in_pack(entry)).map_err(convert_git_error)?;
-            let position = self.replace_entries(
-                &[PackEntry { oid: entry.oid, header, offset: 0 }],
-                PackData::Memory(stream.into()),
-            )?;
-            self.engine.block_until_indexed(position)?;
         }
-        let entries = &pack.manifest.entries;
-        if !whole_oids.is_empty() {
-            let position = self.store_entries(entries, self.prepare_payload(pack.data)?, |index, _| {
-                whole_oids.contains(&entries[index].oid)
-            })?;
-            self.engine.block_until_indexed(position)?;
-        }
-        entries.iter().for_each(|entry| self.clear_damage(Damage::Object(entry.oid)));
-        damaged_entries.iter().for_each(|entry| self.request_pack_repair(entry));
         Ok(repaired_count)
     }
 
+    /// Replaces or hides `damaged` with a young copy of `duplicate`, and requests a rewrite of its pack, if any. Returns
+    /// false if `duplicate` is damaged too. The caller holds `maintenance_lock`.
+    pub(super) fn repair_from_duplicate(
+        &self,
+        damaged: &StoredEntry,
+        duplicate: &StoredEntry,
+    ) -> io::Result<bool> {
+        let cache = ObjectCache::new(OBJECT_CACHE_BYTES);
+        if self.compute_stored_hash(duplicate, &cache)? != Some(damaged.oid) {
+            return Ok(false);
+        }
+        self.request_pack_repair(damaged);
+        if duplicate.header.delta.is_some() || self.find_young_entry(&damaged.oid)? != Some(*duplicate) {
+            self.store_whole_copy(&RawSource(self), &cache, duplicate)?;
+        }
+        self.clear_damage(Damage::Object(damaged.oid));
+        self.engine.block_until_all_indexed().map(|()| true)
+    }
+
+    /// Replaces the young entry of an object with the verified `copy` in `source`. A delta could form a cycle with
+    /// the stored ones, so the object is stored whole.
+    fn store_whole_copy(
+        &self,
+        source: &dyn EntrySource,
+        cache: &ObjectCache,
+        copy: &StoredEntry,
+    ) -> io::Result<()> {
+        let StoredEntry { oid, header, .. } = *copy;
+        if header.delta.is_some() {
+            let reader = ObjectReader::new(source, cache, CacheKey::from_repository(&self.repository));
+            let (header, stream) = reader.encode_whole_entry(copy).map_err(convert_git_error)?;
+            return self
+                .replace_entries(&[PackEntry { oid, header, offset: 0 }], PackData::Memory(stream.into()))
+                .map(drop);
+        }
+        let length = header.compressed_size;
+        self.engine.space.check_write(length, SpaceUse::Maintenance)?;
+        let payload = if length <= MAX_LOGGED_PACK_BYTES as u64 {
+            let mut stream = vec![0; length as usize];
+            source.read_entry(copy, 0, &mut stream)?;
+            Payload::Logged(stream.into())
+        } else {
+            let mut file = TemporaryFile::create_file(&self.engine.directory.spool)?;
+            let mut buffer = vec![0; COPY_CHUNK_BYTES as usize];
+            for start in (0..length).step_by(buffer.len()) {
+                let chunk = &mut buffer[..(length - start).min(COPY_CHUNK_BYTES) as usize];
+                source.read_entry(copy, start, chunk)?;
+                file.write_all(chunk)?;
+            }
+            self.prepare_file_payload(file)?
+        };
+        self.store_entries(&[PackEntry { oid, header, offset: 0 }], payload, |_, _| true).map(drop)
+    }
+
     /// Verifies an object that was reported as damaged, and returns whether it needs a copy from a peer. It does not
-    /// if it has been deleted, its base has been repaired, or the failure was transient. Blocks.
+    /// if it has been deleted, its base has been repaired, the failure was transient, or the store has an intact
+    /// duplicate. Blocks.
     pub fn confirm_damage(&self, oid: &ObjectId) -> io::Result<bool> {
         let _guard = self.maintenance_lock.lock();
         let unreadable_entries = self.list_unreadable_entries(oid)?;
         if unreadable_entries.is_empty() {
             self.clear_damage(Damage::Object(*oid));
         }
+        if let [damaged] = &unreadable_entries[..] {
+            for duplicate in
+                self.find_young_entry(oid)?.into_iter().chain(self.load_packs()?.list_entries(oid)?)
+            {
+                if duplicate != *damaged && self.repair_from_duplicate(damaged, &duplicate)? {
+                    return Ok(false);
+                }
+            }
+        }
         unreadable_entries.iter().try_for_each(|entry| self.store_under_actual_oid(entry))?;
         Ok(!unreadable_entries.is_empty())
     }
 
     /// Returns those of [`Self::list_used_entries`] whose own bytes or bases are damaged.
-    fn list_unreadable_entries(&self, oid: &ObjectId) -> io::Result<Vec<StoredEntry>> {
+    pub(super) fn list_unreadable_entries(&self, oid: &ObjectId) -> io::Result<Vec<StoredEntry>> {
         let mut unreadable_entries = Vec::new();
         for entry in self.list_used_entries(oid)? {
-            if self.compute_stored_hash(&entry)? != Some(*oid) {
+            if self.compute_stored_hash(&entry, &ObjectCache::new(OBJECT_CACHE_BYTES))? != Some(*oid) {
                 unreadable_entries.push(entry);
             }
         }
@@ -92,12 +150,12 @@ impl ObjectStore {
     }
 
     /// Returns `None` if `entry` or one of its bases is damaged. Unlike other reads, it accepts a reported entry.
-    fn compute_stored_hash(&self, entry: &StoredEntry) -> io::Result<Option<ObjectId>> {
-        if !self.verify_stream(entry, |_| Ok(()))? {
-            return Ok(None);
-        }
-        let (source, cache) = (RawSource(self), ObjectCache::new(OBJECT_CACHE_BYTES));
-        match ObjectReader::new(&source, &cache, CacheKey::from_repository(&self.repository))
+    pub(super) fn compute_stored_hash(
+        &self,
+        entry: &StoredEntry,
+        cache: &ObjectCache,
+    ) -> io::Result<Option<ObjectId>> {
+        match ObjectReader::new(&RawSource(self), cache, CacheKey::from_repository(&self.repository))
             .compute_hash(entry)
         {
             Err(refquorum_git::Error::Io(error)) if !is_data_loss(&error) => Err(error),
@@ -108,7 +166,9 @@ impl ObjectStore {
     /// If only the oid of `entry` is damaged, it holds an absent object to which others may link. This stores that
     /// object, before a collection takes `entry` for garbage.
     fn store_under_actual_oid(&self, entry: &StoredEntry) -> io::Result<()> {
-        let Some(oid) = self.compute_stored_hash(entry)? else { return Ok(()) };
+        let Some(oid) = self.compute_stored_hash(entry, &ObjectCache::new(OBJECT_CACHE_BYTES))? else {
+            return Ok(());
+        };
         let (kind, mut links) = (entry.header.kind, Vec::new());
         if kind != ObjectKind::Blob {
             let (source, cache) = (RawSource(self), ObjectCache::new(OBJECT_CACHE_BYTES));
@@ -146,7 +206,7 @@ impl EntrySource for RawSource<'_> {
     }
 
     fn read_entry(&self, entry: &StoredEntry, start: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_location(entry, start, buffer)
+        self.0.read_current_location(entry, start, buffer, |_| {})
     }
 
     fn report_corruption(&self, _entry: &StoredEntry) {}
@@ -160,7 +220,7 @@ fn locate_in_pack(entry: &PackEntry) -> StoredEntry {
 struct PackSource<'a> {
     store: &'a ObjectStore,
     entries: HashMap<ObjectId, &'a PackEntry>,
-    data: &'a PackData,
+    data: &'a Content,
 }
 
 impl EntrySource for PackSource<'_> {
@@ -175,19 +235,20 @@ impl EntrySource for PackSource<'_> {
         }
     }
 
-    fn find_base(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
-        if self.entries.contains_key(oid) { self.find_entry(oid) } else { self.store.find_base(oid) }
+    /// A chain that has reached the store stays there, because a delta of the pack could close a cycle.
+    fn find_base_for_entry(&self, entry: &StoredEntry, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
+        match self.entries.get(oid).filter(|_| entry.file == PACK_FILE) {
+            Some(base) => Ok(Some(locate_in_pack(base))),
+            None => self.store.find_base(oid),
+        }
     }
 
     fn read_entry(&self, entry: &StoredEntry, start: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let offset = entry.offset + start;
-        match self.data {
-            _ if entry.file != PACK_FILE => self.store.read_entry(entry, start, buffer),
-            PackData::Memory(bytes) => bytes.get(offset as usize..).unwrap_or_default().read_exact(buffer),
-            PackData::File(file) => {
-                file.get_content().open_range(offset..offset + buffer.len() as u64).read_exact(buffer)
-            }
+        if entry.file != PACK_FILE {
+            return self.store.read_entry(entry, start, buffer);
         }
+        let offset = entry.offset + start;
+        self.data.open_range(offset..offset + buffer.len() as u64).read_exact(buffer)
     }
 
     fn report_corruption(&self, entry: &StoredEntry) {

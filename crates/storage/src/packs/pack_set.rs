@@ -103,6 +103,16 @@ impl PackSet {
         Ok(result)
     }
 
+    /// Returns the entry of `oid` in each pack that has one, oldest first.
+    pub fn list_entries(&self, oid: &ObjectId) -> io::Result<Vec<StoredEntry>> {
+        let (hash, mut entries) = (hash_oid(self.manifest.hash_seed, oid), Vec::new());
+        for pack in &self.manifest.packs {
+            let found = self.check_index(pack.index, pack.find_entry(&self.engine.data_files, oid, hash))?;
+            entries.extend(found.map(|(_, entry)| entry));
+        }
+        Ok(entries)
+    }
+
     /// Iterates over the entries of one pack in the order of their hashes.
     pub fn iterate_entries(&self, pack_index: usize) -> impl Iterator<Item = io::Result<PackedEntry>> {
         let pack = &self.manifest.packs[pack_index];

@@ -16,6 +16,7 @@ use super::marks::{PackMarks, Phase};
 use super::writer::{ManifestUpdate, update_locators};
 use crate::objects::census::Census;
 use crate::objects::collector::{CollectionResult, PACED_GROWTH_DIVISOR};
+use crate::objects::duplicates::DuplicateVerifier;
 use crate::objects::{ObjectStore, OidSet, convert_git_error};
 use crate::pacing::Urgency;
 use crate::{RootSource, SpaceUse};
@@ -161,6 +162,7 @@ impl PackCollection<'_> {
         let marks = self.reachable.get_marks();
         let (mut plan, mut removed_count, mut needs_rewrite) = (PackPlan::default(), 0, false);
         let damaged_packs = self.source.store.list_damaged_packs()?;
+        let verifier = DuplicateVerifier::new(self.source.store);
         for mut found in self.source.list_pack_entries(&marks.packs, pack_index)? {
             self.source.pace_step()?;
             if marks.is_marked(&found)? {
@@ -175,8 +177,14 @@ impl PackCollection<'_> {
                 plan.add_entry(found.entry);
             } else {
                 needs_rewrite = true;
-                removed_count +=
-                    u64::from(marks.packs.find_oldest_entry(&found.entry.oid, pack_index)?.is_none());
+                match marks.packs.find_oldest_entry(&found.entry.oid, pack_index)? {
+                    None => removed_count += 1,
+                    Some(oldest) if marks.is_marked(&oldest)? => {
+                        verifier.repair_packed_entry(&oldest.entry, &found.entry)?;
+                    }
+                    // A young copy of garbage would survive this collection.
+                    Some(_) => {}
+                }
             }
         }
         Ok(needs_rewrite.then_some((plan, removed_count)))

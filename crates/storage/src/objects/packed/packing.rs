@@ -15,6 +15,7 @@ use super::MaintenanceSource;
 use super::writer::{ManifestUpdate, update_locators};
 use crate::batch::to_unix_ms;
 use crate::objects::census::{Census, Marks};
+use crate::objects::duplicates::DuplicateVerifier;
 use crate::objects::garbage::Garbage;
 use crate::objects::{ObjectStore, OidSet, convert_git_error};
 use crate::pacing::Urgency;
@@ -200,6 +201,7 @@ impl ObjectStore {
         let _deletion_guard = self.engine.data_files.deletion_lock.lock_shared();
         let min_deduplicated_bytes =
             if self.has_packed_young_entries()? { 0 } else { MIN_DEDUPLICATED_BYTES };
+        let verifier = DuplicateVerifier::new(self);
         for mut batch in batches.into_iter().filter(|batch| !batch.is_empty()) {
             batch.sort_unstable();
             let read_entry =
@@ -208,10 +210,12 @@ impl ObjectStore {
                 (self.load_packs()?, Vec::with_capacity(batch.len()), Vec::new());
             for entry in batch.into_iter().map(read_entry) {
                 let entry = entry?;
-                let is_duplicate = entry.header.compressed_size >= min_deduplicated_bytes
-                    && packs.find_oldest_entry(&entry.oid, usize::MAX)?.is_some();
-                if is_duplicate {
-                    duplicates.push(YoungEntry::from_entry(&entry))
+                if entry.header.compressed_size >= min_deduplicated_bytes
+                    && let Some(oldest) = packs.find_oldest_entry(&entry.oid, usize::MAX)?
+                {
+                    if !verifier.repair_packed_entry(&oldest.entry, &entry)? {
+                        duplicates.push(YoungEntry::from_entry(&entry));
+                    }
                 } else {
                     entries.push(entry)
                 }
@@ -311,13 +315,20 @@ impl ObjectStore {
             return Ok(false);
         };
         let (mut plan, mut promoted_bytes) = (PackPlan::default(), packs.manifest.promoted_bytes.clone());
+        let verifier = DuplicateVerifier::new(self);
         for pack_index in start..end {
             for found in source.list_pack_entries(&packs, pack_index)? {
                 source.pace_step()?;
-                if let Some(byte_count) = promoted_bytes.get_mut(&found.entry.file)
-                    && plan.has_object(&found.entry.oid)
-                {
-                    *byte_count = byte_count.saturating_sub(found.entry.header.compressed_size);
+                if plan.has_object(&found.entry.oid) {
+                    if let Some(oldest) = source.find_packed_entry(&packs, &found.entry.oid)?
+                        && verifier.repair_packed_entry(&oldest.entry, &found.entry)?
+                    {
+                        // The requested rewrite of the damaged pack precedes the next merge.
+                        return Ok(false);
+                    }
+                    if let Some(byte_count) = promoted_bytes.get_mut(&found.entry.file) {
+                        *byte_count = byte_count.saturating_sub(found.entry.header.compressed_size);
+                    }
                 }
                 plan.add_entry(found.entry);
             }
