@@ -433,7 +433,11 @@ impl<'a> Push<'a> {
             return Ok(());
         }
         haves.extend(self.pushed_pack.iter().flat_map(|pack| &pack.prerequisites));
-        repositories.replicas.replicate_objects(handle, wants, haves, std::future::ready(true), &[]).await
+        let pack_id = self.pushed_pack.as_ref().map(|pack| pack.id);
+        repositories
+            .replicas
+            .replicate_objects(handle, wants, haves, pack_id, std::future::ready(true), &[])
+            .await
     }
 
     fn list_oids(&self, get_value: fn(&Command) -> &Option<Value>) -> Vec<ObjectId> {

@@ -95,8 +95,8 @@ impl Repository {
             attachment.as_ref().map_or_else(Vec::new, |_| pack.manifest.prerequisites.clone());
         let attached_entries = if attachment.is_some() { &pack.manifest.entries[..] } else { &[] };
         let attached_oids = attached_entries.iter().map(|entry| entry.oid).collect();
-        let pushed_pack =
-            self.repositories.transfer.pushed_packs.register_pack(&self.handle.id, &pack, new_oids)?;
+        let offer_pack = || self.repositories.transfer.offer_pushed_pack(&self.handle.id, &pack, new_oids);
+        let pushed_pack = attachment.is_none().then(offer_pack).transpose()?;
         let _permit = self.handle.transfer.gate.acquire_permit()?;
         match self.handle.objects.insert_pushed_pack(pack, self.get_settings().max_stored_size) {
             Ok(pin) => Ok(Ok(StoredPack { pin, attachment, prerequisites, attached_oids, pushed_pack })),
@@ -236,7 +236,10 @@ impl Push<'_> {
         }
         let own_copy =
             async { self.repository.pin_retained_objects(&oids).await.is_ok_and(|pin| pin.is_complete()) };
-        repositories.replicas.replicate_objects(handle, oids.clone(), haves, own_copy, spare_nodes).await
+        repositories
+            .replicas
+            .replicate_objects(handle, oids.clone(), haves, None, own_copy, spare_nodes)
+            .await
     }
 
     /// Pins the new objects, checks their kinds, and adds the peeled targets of tags. An object is missing if the
