@@ -223,7 +223,12 @@ impl ClusterMap {
             }
             map.predecessors.insert(id, predecessors);
             map.pending_moves.remove(&id);
-            map.recoveries.insert(id, Recovery { epoch, generation, sources: Some(sources.clone()) });
+            let previous_generation = (self.cluster_version >= refquorum_types::ClusterVersion::V7)
+                .then(|| self.recoveries.get(&id).map_or(0, |previous| previous.generation));
+            map.recoveries.insert(
+                id,
+                Recovery { epoch, generation, sources: Some(sources.clone()), previous_generation },
+            );
         }
         map.predecessors.retain(|_, predecessors| !predecessors.is_empty());
         Ok(map)

@@ -39,6 +39,8 @@ pub(crate) struct EncodedMap {
     withdrawal_counts: BTreeMap<NodeId, u64>,
     #[serde(with = "refquorum_types::added_field")]
     cluster_version: ClusterVersion,
+    #[serde(with = "refquorum_types::added_field")]
+    previous_generations: BTreeMap<GroupId, u64>,
     unknown_fields: UnknownFields,
 }
 
@@ -95,6 +97,10 @@ impl From<ClusterMap> for EncodedMap {
             pending_moves: pending_moves.collect(),
             recoveries: recoveries.clone().map(|(id, recovery)| (*id, recovery.epoch, Vec::new())).collect(),
             generations: recoveries.clone().map(|(id, recovery)| (*id, recovery.generation)).collect(),
+            previous_generations: recoveries
+                .clone()
+                .filter_map(|(id, recovery)| Some((*id, recovery.previous_generation?)))
+                .collect(),
             recovery_sources: recoveries
                 .filter_map(|(id, recovery)| Some((*id, recovery.sources.clone()?)))
                 .collect(),
@@ -148,7 +154,8 @@ impl TryFrom<EncodedMap> for ClusterMap {
             map.get_group(group).ok_or(PlacementError::UnknownGroup(group))?;
             let generation = encoded.generations.get(&group).copied().unwrap_or(0);
             let sources = encoded.recovery_sources.get(&group).cloned();
-            map.recoveries.insert(group, Recovery { epoch, generation, sources });
+            let previous_generation = encoded.previous_generations.get(&group).copied();
+            map.recoveries.insert(group, Recovery { epoch, generation, sources, previous_generation });
         }
         for (&group, predecessors) in &encoded.predecessors {
             map.get_group(group).ok_or(PlacementError::UnknownGroup(group))?;
