@@ -22,8 +22,9 @@ use super::collection::{CollectionMode, Collector, PIN_TIMEOUT};
 use crate::context::write_metadata;
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::BlockingPool;
-use crate::membership::{build_bundle_directory, list_quarantine_directories};
+use crate::membership::list_quarantine_directories;
 use crate::object_transfer::insertion_gate::InsertionGate;
+use crate::recovery::bundle_files::{FindBundles, build_bundle_directory, list_paths};
 use crate::replica_host::{ReadOptions, ReplicaHandle, read_stored_value};
 use crate::repository::catalog::{ROOT_NAME, is_deletion_marker};
 use crate::repository::history::fallback_values::FindRetainedValues;
@@ -115,6 +116,7 @@ impl Service for Collector {
 
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
         router.add_rpc::<EraseGarbage>(self);
+        router.add_rpc::<FindBundles>(self);
         router.add_rpc::<FindAbsentEntries>(self);
         router.add_rpc::<FindRetainedValues>(self);
     }
@@ -215,14 +217,11 @@ impl Collector {
         }
         if request.erases_bytes {
             self.erase_local_bytes(request.repositories.clone()).await?;
-            let mut directories = request
-                .repositories
-                .iter()
-                .map(|id| build_bundle_directory(&self.context.config.data_directory, id));
-            if let Some(path) =
-                directories.find(|path| path.read_dir().is_ok_and(|mut entries| entries.next().is_some()))
-            {
-                return Err(format!("the bundles in {} may contain them", path.display()).into());
+            for repository in &request.repositories {
+                let path = build_bundle_directory(&self.context.config.data_directory, repository);
+                if !list_paths(&path).is_ok_and(|bundles| bundles.is_empty()) {
+                    return Err(format!("the bundles in {} may contain them", path.display()).into());
+                }
             }
             if let Some(path) = list_quarantine_directories(&self.context.config.data_directory)?.first() {
                 return Err(format!("the damaged data in {} may contain them", path.display()).into());

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,17 +13,17 @@ use refquorum_git::{
 use refquorum_placement::ClusterMap;
 use refquorum_replication::SeatCopy;
 use refquorum_storage::{ObjectStore, SpaceUse, Storage};
-use refquorum_types::{GroupId, NodeId, ObjectFormat, ObjectId, RepositoryId, RepositoryKey};
+use refquorum_types::{GroupId, NodeId, ObjectFormat, ObjectId, RefName, RepositoryId, RepositoryKey};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::bundle_files::{build_bundle_directory, build_file_name};
 use crate::encoding::encode_value;
 use crate::membership::MembershipDriver;
 use crate::repository::catalog::{find_stored_name, is_deletion_marker};
 use crate::repository::history::has_history;
 use crate::rpc::{Rpc, RpcResult, Service};
 
-const DIRECTORY_NAME: &str = "excluded";
 const PAGE_LENGTH: usize = 512;
 const CACHE_SIZE: u64 = 16 << 20;
 /// Matches no replica, so that [`CompareRefs`] returns only purged repositories.
@@ -32,21 +31,26 @@ const UNMATCHED_HASH: u128 = 0;
 
 pub(crate) type BundleRefs = Vec<(String, ObjectId)>;
 
-/// Returns the directory for the bundles of `repository`, which may not exist.
-pub(crate) fn build_bundle_directory(data_directory: &Path, repository: &RepositoryId) -> PathBuf {
-    data_directory.join(DIRECTORY_NAME).join(format!("{:032x}", xxh3_128(&encode_value(repository))))
+/// A value of the ref `name` at `version`.
+pub(super) struct RefValue {
+    pub name: RefName,
+    pub version: u64,
+    pub bundle_ref: (String, ObjectId),
 }
 
 /// Includes the values of the votes, because an update is acknowledged before its voters learn of the commit.
-fn list_refs(copy: &SeatCopy) -> BundleRefs {
-    let refs =
-        copy.registers.iter().filter_map(|(name, register)| Some((name.to_string(), register.get_oid()?)));
-    let voted_refs = copy.votes.iter().enumerate().flat_map(|(index, vote)| {
+pub(super) fn list_values(copy: &SeatCopy) -> Vec<RefValue> {
+    let values = copy.registers.iter().filter_map(|(name, register)| {
+        let bundle_ref = (name.to_string(), register.get_oid()?);
+        Some(RefValue { name: name.clone(), version: register.version, bundle_ref })
+    });
+    let voted_values = copy.votes.iter().enumerate().flat_map(|(index, vote)| {
         vote.transaction.writes.iter().filter_map(move |write| {
-            Some((format!("refs/votes/{index}/{}", write.name), write.value.as_ref()?.get_oid()?))
+            let bundle_ref = (format!("refs/votes/{index}/{}", write.name), write.value.as_ref()?.get_oid()?);
+            Some(RefValue { name: write.name.clone(), version: vote.transaction.version, bundle_ref })
         })
     });
-    refs.chain(voted_refs).collect()
+    values.chain(voted_values).collect()
 }
 
 fn hash_refs(refs: &BundleRefs) -> u128 {
@@ -57,7 +61,8 @@ fn hash_refs(refs: &BundleRefs) -> u128 {
 fn hash_replica(copy: &SeatCopy) -> u128 {
     let registers = copy.registers.iter().filter(|(name, _)| has_history(name));
     let versions: Vec<_> = registers.map(|(name, register)| (name, register.version)).collect();
-    xxh3_128(&encode_value(&(list_refs(copy), versions)))
+    let refs: BundleRefs = list_values(copy).into_iter().map(|value| value.bundle_ref).collect();
+    xxh3_128(&encode_value(&(refs, versions)))
 }
 
 /// Asks which of the caller's repositories need no bundle: the receiver has the same refs and versions, or they are purged. The
@@ -152,8 +157,13 @@ impl MembershipDriver {
         self: &Arc<Self>,
         map: &ClusterMap,
         group: GroupId,
+        own_generation: u64,
     ) -> RpcResult<()> {
-        let generation = map.recoveries.get(&group).map_or(0, |recovery| recovery.generation);
+        let recovery = map.recoveries.get(&group);
+        let generation = recovery.map_or(0, |recovery| recovery.generation);
+        let end_epoch = recovery
+            .filter(|recovery| recovery.previous_generation == Some(own_generation))
+            .map(|recovery| recovery.epoch);
         self.context.storage.wait_until_indexed(self.context.storage.get_last_position()).await;
         let mut start_after = None;
         loop {
@@ -178,9 +188,12 @@ impl MembershipDriver {
             let (member, repositories) =
                 self.list_differing_repositories(map, CompareRefs { group, generation, hashes }).await?;
             for repository in repositories {
-                let (driver, history_refs) =
-                    (self.clone(), self.list_excluded_values(&repository, member).await?);
-                self.context.run_blocking(move || driver.save_bundle(&repository, history_refs)).await?;
+                let (mut refs, may_have_erased_objects) =
+                    self.list_unerased_refs(&repository, member, end_epoch).await?;
+                refs.extend(self.list_excluded_values(&repository, member).await?);
+                let driver = self.clone();
+                let save_bundle = move || driver.save_bundle(&repository, refs, may_have_erased_objects);
+                self.context.run_blocking(save_bundle).await?;
             }
         }
     }
@@ -235,19 +248,19 @@ impl MembershipDriver {
     }
 
     /// Blocks. The file name has the hash of the refs, so a repetition keeps the bundle of an interrupted removal.
-    fn save_bundle(&self, repository: &RepositoryId, history_refs: BundleRefs) -> RpcResult<()> {
+    fn save_bundle(
+        &self,
+        repository: &RepositoryId,
+        refs: BundleRefs,
+        may_have_erased_objects: bool,
+    ) -> RpcResult<()> {
         let (storage, data_directory) = (&self.context.storage, &self.context.config.data_directory);
-        let refs = [list_refs(&self.read_seat_copy(repository)?), history_refs].concat();
         if refs.is_empty() {
             return Ok(());
         }
-        let name = find_stored_name(storage, repository)?.map(|name| name.as_str().replace('/', "+"));
+        let name = find_stored_name(storage, repository)?;
         let directory = build_bundle_directory(data_directory, repository);
-        let path = directory.join(format!(
-            "{}.{:016x}.bundle",
-            name.as_deref().unwrap_or("unnamed"),
-            hash_refs(&refs) as u64
-        ));
+        let path = directory.join(build_file_name(name.as_ref(), hash_refs(&refs) as u64));
         if !path.try_exists()? {
             let (objects, cache) = (storage.open_objects(repository), ObjectCache::new(CACHE_SIZE));
             let _pin = objects.pin_objects(&Vec::from_iter(refs.iter().map(|(_, oid)| *oid)))?;
@@ -274,7 +287,7 @@ impl MembershipDriver {
             };
             fs::create_dir_all(&directory)?;
             file.rename_file(&path)?;
-            tracing::warn!(path = %path.display(), "saved the refs that a recovery has excluded");
+            tracing::warn!(path = %path.display(), may_have_erased_objects, "saved the refs that a recovery has excluded");
         }
         let mut directories =
             directory.ancestors().take_while(|ancestor| ancestor.starts_with(data_directory));

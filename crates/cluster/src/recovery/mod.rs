@@ -1,6 +1,8 @@
 //! Restarts groups that have permanently lost their majority, and saves the data that a restart excludes.
 
+pub(crate) mod bundle_files;
 pub(crate) mod command;
+pub(crate) mod erased_refs;
 pub(crate) mod excluded_data;
 pub(crate) mod excluded_history;
 pub(crate) mod restart;

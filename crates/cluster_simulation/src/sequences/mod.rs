@@ -4,6 +4,7 @@ mod addresses;
 mod catalog;
 mod clocks;
 mod declarations;
+mod excluded_bundles;
 mod purges;
 mod recovery;
 mod seats;

@@ -12,7 +12,7 @@ impl Simulation {
         self.run_recovery(names[0], lost_names).await;
     }
 
-    async fn run_recovery(&self, coordinator: &str, lost_names: &'static [&str]) {
+    pub(super) async fn run_recovery(&self, coordinator: &str, lost_names: &'static [&str]) {
         let recovery = run_command(self.get_machine(coordinator), async |cluster| {
             let lost_names: Vec<_> = lost_names.iter().map(ToString::to_string).collect();
             cluster.membership.recover_groups(&lost_names, true, None).await

@@ -1,0 +1,103 @@
+//! Erasures and purges that a node has missed, whose data a recovery has excluded.
+
+use super::*;
+
+impl Simulation {
+    async fn erase_garbage(&self) -> Result<(), Violation> {
+        let build_erasure = || Call { erases_bytes: true, ..Call::new(REPOSITORY, Request::CollectGarbage) };
+        self.repeat_until_answered(self.get_machine("west-2"), build_erasure).await.map(drop)
+    }
+
+    /// Stops east-1, and recovers its group from west-2 and far-1.
+    async fn exclude_east_1(&self) {
+        sleep(REACTION_TIME).await;
+        self.record_losses(&self.machines, true);
+        self.get_machine("east-1").kill_process();
+        self.erase_machines(&["east-2", "west-1"]);
+        self.start_nodes(&FOUNDER_NAMES[1..]);
+        sleep(REACTION_TIME).await;
+        self.run_recovery("west-2", &["east-1"]).await;
+        sleep(REACTION_TIME).await;
+    }
+
+    fn has_bundled_ref(&self, oid: &str) -> bool {
+        let list_paths =
+            |path| std::fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path());
+        let mut paths =
+            list_paths(self.get_machine("east-1").get_data_directory().join("excluded")).flat_map(list_paths);
+        paths.any(|path| {
+            String::from_utf8_lossy(&std::fs::read(path).unwrap()).contains(&format!("\n{oid} refs/"))
+        })
+    }
+}
+
+#[test]
+fn bundle_omits_a_value_that_was_erased_before_the_recovery() {
+    run_sequence(&[], 1, async |simulation| {
+        let erased_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
+        sleep(REACTION_TIME).await;
+        simulation.get_machine("east-1").create_image();
+        simulation.push_commit("east-1", REPOSITORY, true).await?;
+        simulation.erase_garbage().await?;
+        simulation.exclude_east_1().await;
+        simulation.get_machine("east-1").restore_random_image(Scope::DataDirectory);
+        simulation.settle_cluster().await?;
+        assert!(!simulation.has_bundled_ref(&erased_oid));
+        Ok(())
+    });
+}
+
+#[test]
+fn bundle_keeps_an_excluded_update_despite_an_erasure_after_the_recovery() {
+    for has_second_recovery in [false, true] {
+        run_sequence(&[], 1, async move |simulation| {
+            simulation.push_commit("east-1", REPOSITORY, true).await?;
+            sleep(REACTION_TIME).await;
+            simulation.apply_to_machines(&["west-2", "far-1"], Machine::kill_process);
+            let excluded_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
+            simulation.exclude_east_1().await;
+            for _ in 0..3 {
+                simulation.push_commit("west-2", REPOSITORY, true).await?;
+            }
+            let try_erasure = async || {
+                let erasure = Call { erases_bytes: true, ..Call::new(REPOSITORY, Request::CollectGarbage) };
+                simulation.send_call(simulation.get_machine("west-2"), erasure).await.is_success()
+            };
+            assert!(!try_erasure().await);
+            if has_second_recovery {
+                simulation.exclude_east_1().await;
+            }
+            simulation.settle_cluster().await?;
+            assert!(!try_erasure().await);
+            assert!(simulation.has_bundled_ref(&excluded_oid));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn repeated_purge_reports_a_bundle_that_was_saved_after_it() {
+    run_sequence(&[], 1, async |simulation| {
+        let name = "simulation/purged";
+        simulation.create_repository("east-1", name).await?;
+        assert!(simulation.send_request("east-1", name, Request::PurgeRepository).await?.is_success());
+        let directory =
+            simulation.get_machine("east-1").get_data_directory().join("excluded").join("0".repeat(32));
+        std::fs::create_dir_all(&directory).unwrap();
+        for (file_name, is_reported) in [
+            ("simulation+purged.other.0123456789abcdef.bundle", false),
+            ("simulation+purged.0123456789abcdef.bundle", true),
+        ] {
+            std::fs::write(directory.join(file_name), "").unwrap();
+            let purge = run_command(simulation.get_machine("west-2"), async move |cluster| {
+                let name = refquorum_types::RepositoryName::parse_str(name).unwrap();
+                let result =
+                    cluster.repositories.purge_repositories(&name, refquorum_cluster::PurgeScope::All).await;
+                Ok(result.unwrap_err().to_string())
+            });
+            let message = purge.await.unwrap();
+            assert_eq!(message.contains(&format!("{file_name} on east-1")), is_reported, "message={message}");
+        }
+        Ok(())
+    });
+}
