@@ -120,6 +120,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} repositories with refs that Git cannot clone. Run `refquorum repo verify`."
 
+      - alert: RefquorumExcludedBundles
+        expr: refquorum_excluded_bundles > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} bundles under `excluded/`, which may hold lost updates or erased objects. Review and delete them."
+
       - alert: RefquorumReplicasDiverged
         expr: refquorum_diverged_repositories > 0
         labels: { severity: critical }

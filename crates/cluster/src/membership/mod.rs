@@ -30,7 +30,6 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 pub use crate::recovery::command::RecoveryReport;
-pub(crate) use crate::recovery::excluded_data::build_bundle_directory;
 pub use crate::recovery::unreadable_refs::{RelatedRef, UnreadableRef};
 pub use administration::{ClusterStatus, DedicatedGroup, NodeCommand, NodeReport, NodeStatus};
 pub(crate) use data_directory::{list_quarantine_directories, open_storage};
@@ -186,6 +185,7 @@ impl Service for MembershipDriver {
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
         router.add_rpc::<administration::DescribeNode>(self);
         router.add_rpc::<declaration::RecordDeclaration>(self);
+        router.add_rpc::<crate::recovery::erased_refs::ReadRefVersions>(self);
         router.add_rpc::<crate::recovery::excluded_data::CompareRefs>(self);
         router.add_rpc::<crate::recovery::excluded_history::FindKnownEntries>(self);
         router.add_rpc::<founding::PromiseFounding>(self);

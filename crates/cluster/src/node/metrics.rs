@@ -122,6 +122,12 @@ impl Collector for ClusterCollector {
                 "Repositories with a ref that Git cannot clone or that fails its fsck",
                 count_unclonable_repositories(&cluster.context.storage) as u64,
             ),
+            (
+                "excluded_bundles",
+                "Bundles of data that a recovery has excluded",
+                crate::recovery::bundle_files::list_bundles(&cluster.context.config.data_directory)
+                    .map_or(0, |paths| paths.len() as u64),
+            ),
             ("loaded_replicas", "Replicas in memory", cluster.replicas.table.count_replicas() as u64),
             ("log_bytes", "Disk space of the log", storage.log_bytes),
             ("index_bytes", "Disk space of the index", storage.index_bytes),

@@ -84,6 +84,8 @@ impl Repositories {
         for _ in 0..MAX_ATTEMPT_COUNT {
             let Some(stack) = self.read_checked_names(self.read_stack(name, scope)).await? else { continue };
             if stack.is_empty() {
+                let live = self.resolve_name(name).await?.filter(|resolution| resolution.is_valid());
+                self.collector.check_bundles_of_name(name, live.map(|live| live.entry.repository)).await?;
                 return Err(Error::RepositoryNotFound(name.clone()));
             }
             let mut purged = Vec::new();
