@@ -15,7 +15,7 @@ use crate::harness::*;
 const SIDE: &str = "refs/heads/side";
 
 /// Returns a commit of one incompressible blob, the blob's oid and their pack.
-fn build_commit(content: &[u8], parent: Option<&str>) -> (String, String, Vec<u8>) {
+pub fn build_commit(content: &[u8], parent: Option<&str>) -> (String, String, Vec<u8>) {
     let mut pack = PackWriter::new(ObjectFormat::Sha1);
     let blob = add_object(&mut pack, ObjectKind::Blob, content);
     let tree = add_tree(&mut pack, FileMode::FILE, [blob]);
@@ -42,7 +42,7 @@ fn push_content_through(
 }
 
 /// Stops east-1, so that no replay of its log restores the data files, and inverts a byte of each of `contents`.
-fn stop_and_damage_node(cluster: &TestCluster, contents: &[&[u8]]) {
+pub fn stop_and_damage_node(cluster: &TestCluster, contents: &[&[u8]]) {
     stop_and_damage_named_node(cluster, EAST_1, contents);
 }
 

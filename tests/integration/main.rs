@@ -14,6 +14,7 @@ mod connections;
 mod contents;
 mod continuity;
 mod coordinator;
+mod damaged_duplicates;
 mod damaged_objects;
 mod default_branch;
 mod deletion;

@@ -73,7 +73,10 @@ fn read_peak_memory() -> String {
 fn main() {
     let object_count: u64 = std::env::args().nth(1).expect("expected OBJECTS").parse().unwrap();
     let directory = tempfile::tempdir().unwrap();
-    let options = StorageOptions { scrub_bytes_per_second: 0, ..StorageOptions::new(directory.path()) };
+    let options = StorageOptions {
+        scrub_rate: refquorum_storage::ScrubRate::Disabled,
+        ..StorageOptions::new(directory.path())
+    };
     let storage = Storage::open_directory(options).unwrap();
     let key = RepositoryKey::Git { object_format: ObjectFormat::Sha1, serial: [1; 12] };
     let repository = RepositoryId { group: GroupId(1), key };

@@ -39,6 +39,7 @@ pub use pacing::Pacer;
 pub use priority::{ThreadPriority, set_thread_priority};
 pub use queries::{Change, DueCollection, KeyValue, ObjectUsage};
 pub use scheduler::{BlockingLock, VirtualScheduler, set_virtual_scheduler, sleep_thread};
+pub use scrub::ScrubRate;
 pub use space::{DiskSpace, SpaceUse};
 pub use spinning_lock::SpinningMutex;
 pub use storage::{Statistics, Storage};

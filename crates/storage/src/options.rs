@@ -8,8 +8,8 @@ use std::time::Duration;
 use refquorum_git::compute_max_deltified_size;
 use refquorum_git::packed::PackSize;
 
-use crate::Corruption;
 use crate::space::measure_file_system;
+use crate::{Corruption, ScrubRate};
 
 const MIB: u64 = 1 << 20;
 
@@ -65,8 +65,7 @@ pub struct StorageOptions {
     pub index_cache_bytes: u64,
     /// Capacity of the cache of object entries.
     pub entry_cache_bytes: u64,
-    /// Read rate of the scrub. Zero disables the background scrub.
-    pub scrub_bytes_per_second: u64,
+    pub scrub_rate: ScrubRate,
     /// Pause between two scrub passes.
     pub scrub_interval: Duration,
     /// A file of the log or the index is damaged once it has been unreadable for this long on a working disk.
@@ -97,7 +96,7 @@ impl StorageOptions {
             packing: PackingOptions::default(),
             index_cache_bytes: 256 * MIB,
             entry_cache_bytes: 64 * MIB,
-            scrub_bytes_per_second: 8 * MIB,
+            scrub_rate: ScrubRate::Automatic,
             scrub_interval: Duration::from_secs(6 * 3600),
             bad_sector_timeout: Duration::from_secs(8),
             reserve_bytes: 2048 * MIB,

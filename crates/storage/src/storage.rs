@@ -23,7 +23,7 @@ use crate::pacing::Urgency;
 use crate::priority::{ThreadPriority, set_thread_priority};
 use crate::record::{Header, Record};
 use crate::scheduler::{JoinHandle, get_virtual_scheduler, is_storage_thread, spawn_thread};
-use crate::scrub::{run_scrub, scrub_storage};
+use crate::scrub::{ScrubRate, run_scrub, scrub_storage};
 use crate::{DiskSpace, ObjectStore, OpenError, Pacer, SpaceUse, StateBatch, StorageOptions};
 
 /// Repositories of a group that are removed together.
@@ -325,7 +325,7 @@ impl Storage {
     /// Damage goes to [`StorageOptions::on_corruption`]; a damaged index is also an error.
     pub fn scrub_all(&self) -> io::Result<()> {
         self.engine.block_until_all_indexed()?;
-        scrub_storage(&self.engine, 0, u64::MAX, |_| ())
+        scrub_storage(&self.engine, 0, ScrubRate::BytesPerSecond(u64::MAX), |_| ())
     }
 
     /// Counts the damage for which this storage has replaced an earlier one.

@@ -302,7 +302,7 @@ impl Index {
         let watermark = *self.visible_seqno.read();
         if let Err(error) = self.writeback.follow_writer(|| self.tree.compact(strategy, watermark)) {
             // The error does not tell whether a read or a write has failed.
-            self.verify_tables(|_| Ok(()))?;
+            self.verify_tables(0, |_| Ok(()), |_| ())?;
             return Err(convert_write_error(error));
         }
         self.drop_old_versions()?;

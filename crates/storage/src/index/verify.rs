@@ -1,5 +1,6 @@
 //! Checks the whole-file checksums that the LSM tree stores but never verifies.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::path::Path;
@@ -91,10 +92,17 @@ fn verify_blocks(path: &Path, mut consume_bytes: impl FnMut(u64) -> io::Result<(
 }
 
 impl Index {
-    /// Reads every table and passes the length of each chunk to `consume_bytes`.
-    pub fn verify_tables(&self, mut consume_bytes: impl FnMut(u64) -> io::Result<()>) -> io::Result<()> {
-        let table_ids: Vec<_> = self.get_view().tables.iterate_tables().map(|table| table.id()).collect();
-        for table_id in table_ids {
+    /// Reads the tables from the id `first_table` on. Passes the length of each chunk to `consume_bytes`, and after each
+    /// table the next id to `save_cursor`.
+    pub fn verify_tables(
+        &self,
+        first_table: u64,
+        mut consume_bytes: impl FnMut(u64) -> io::Result<()>,
+        save_cursor: impl Fn(u64),
+    ) -> io::Result<()> {
+        let mut table_ids: BTreeSet<_> =
+            self.get_view().tables.iterate_tables().map(|table| table.id()).collect();
+        for table_id in table_ids.split_off(&first_table) {
             // Compaction verifies the blocks of each table that it replaces.
             let table = self.get_view().tables.iterate_tables().find(|table| table.id() == table_id).cloned();
             let Some(table) = table else { continue };
@@ -111,6 +119,7 @@ impl Index {
                 self.health.inspect_unreadable_table(&table.path);
             }
             result.map_err(|error| self.health.inspect_index_error(error))?;
+            save_cursor(table_id + 1);
         }
         Ok(())
     }

@@ -6,9 +6,9 @@
 use std::io::{self, Read, Write};
 
 use super::manifest::BlockTable;
-use crate::background::RateLimiter;
 use crate::error::create_corruption_error;
 use crate::objects::DataFiles;
+use crate::scrub::ScrubLimiter;
 
 const BLOCK_BYTES: usize = 2048;
 const CHECKSUM_BYTES: usize = 4;
@@ -27,10 +27,10 @@ impl BlockTable {
         &self,
         files: &DataFiles,
         file: u64,
-        limiter: &mut RateLimiter<'_>,
+        limiter: &mut ScrubLimiter<'_>,
     ) -> io::Result<()> {
         (0..self.block_count).try_for_each(|block_index| {
-            read_block(files, file, block_index).and_then(|block| limiter.consume_bytes(block.len() as u64))
+            read_block(files, file, block_index).and_then(|block| limiter.record_read(block.len() as u64, 1))
         })
     }
 

@@ -12,10 +12,10 @@ use refquorum_types::{ObjectId, RepositoryId};
 
 use super::manifest::{FileRecord, Manifest};
 use super::pack_file::hash_oid;
-use crate::background::RateLimiter;
 use crate::engine::Engine;
 use crate::error::is_damage;
 use crate::objects::Damage;
+use crate::scrub::{PACK_READ_COUNT, ScrubLimiter};
 
 #[derive(Clone, Copy)]
 pub struct PackedEntry {
@@ -148,11 +148,11 @@ impl PackSet {
     }
 
     /// Reads all of `file` if the manifest has it, and reports any damage. Fails if an index is damaged.
-    pub fn verify_file(&self, file: u64, limiter: &mut RateLimiter<'_>) -> io::Result<()> {
+    pub fn verify_file(&self, file: u64, limiter: &mut ScrubLimiter<'_>) -> io::Result<()> {
         let (files, Manifest { packs, locators, .. }) = (&self.engine.data_files, &self.manifest);
         if let Some(index) = self.find_pack_index(file) {
             self.copy_bytes(index, 0..packs[index].data.length, |chunk| {
-                limiter.consume_bytes(chunk.len() as u64)
+                limiter.record_read(chunk.len() as u64, PACK_READ_COUNT)
             })?;
         } else if let Some(pack) = packs.iter().find(|pack| pack.index.number == file) {
             self.check_index(pack.index, pack.layout.table.verify_blocks(files, file, limiter))?;

@@ -4,6 +4,7 @@
 mod collector;
 mod damage;
 mod damaged_objects;
+mod duplicates;
 mod erasure;
 mod fixture;
 mod full_disks;
@@ -13,6 +14,7 @@ mod objects;
 mod packs;
 mod pin_races;
 mod recovery;
+mod scrub;
 mod space;
 mod state;
 mod sync_failures;

@@ -9,9 +9,9 @@ use refquorum_git::packed::PackPlan;
 use super::MaintenanceSource;
 use super::writer::ManifestUpdate;
 use crate::SpaceUse;
-use crate::background::RateLimiter;
 use crate::objects::{Damage, ObjectStore};
 use crate::pacing::Urgency;
+use crate::scrub::ScrubLimiter;
 
 impl ObjectStore {
     /// Returns the data files of the damaged packs, and forgets those that have been replaced.
@@ -83,8 +83,8 @@ impl ObjectStore {
     pub(crate) fn scrub_packed_file(
         &self,
         file: u64,
-        limiter: &mut RateLimiter<'_>,
-        mut verify_entry: impl FnMut(&mut RateLimiter<'_>, &StoredEntry) -> io::Result<()>,
+        limiter: &mut ScrubLimiter<'_>,
+        mut verify_entry: impl FnMut(&mut ScrubLimiter<'_>, &StoredEntry) -> io::Result<()>,
     ) -> io::Result<()> {
         let _pin = self.register_pin([].into());
         let packs = self.load_packs()?;

@@ -1,0 +1,56 @@
+//! A push replaces each undetected damaged duplicate on the replicas that vote for it.
+
+use std::fs;
+
+use crate::damaged_objects::{build_commit, stop_and_damage_node};
+use crate::harness::*;
+
+/// Pushes `content` twice through west-1, and damages the copy of east-1 in between. The second push has the same commit,
+/// or a child with the same tree.
+fn check_repeated_push(content: &[u8], has_same_commit: bool) {
+    let cluster = &TestCluster::start_private(&["--set=group_count=1"]);
+    let remote = cluster.create_remote();
+    let push_commit = |ref_name, parent| {
+        let (oid, _, pack) = build_commit(content, parent);
+        assert_contains(
+            &remote.send_raw_push(WEST_1, "", &[(ref_name, None, Some(&oid))], &pack),
+            "ok refs/",
+        );
+        oid
+    };
+    let first_oid = push_commit(MAIN, None);
+    remote.wait_until_converged(EAST_1);
+    stop_and_damage_node(cluster, &[content]);
+    cluster.restart_nodes(&[EAST_1]);
+    cluster.wait_until_settled(WEST_1);
+    cluster.kill_nodes(&[WEST_2, FAR_1]);
+    push_commit("refs/heads/side", (!has_same_commit).then_some(&first_oid));
+
+    // No peer remains that could repair the copy.
+    cluster.kill_nodes(&[EAST_2, WEST_1]);
+    wait_until("a data file of east-1 has the intact blob", || {
+        let paths = fs::read_dir(cluster.get_node(EAST_1).data_directory.join("data")).unwrap();
+        let mut files = paths.filter_map(|entry| fs::read(entry.unwrap().path()).ok());
+        files.any(|file| file.windows(32).any(|bytes| bytes == &content[..32]))
+    });
+}
+
+#[test]
+fn attachment_replaces_a_damaged_duplicate() {
+    check_repeated_push(&generate_random_bytes(2000), true);
+}
+
+#[test]
+fn attachment_replaces_a_duplicate_that_is_too_large_for_a_frame_thread() {
+    check_repeated_push(&[generate_random_bytes(100_000), vec![0; 1 << 20]].concat(), false);
+}
+
+#[test]
+fn large_push_replaces_a_damaged_object_of_a_stored_commit() {
+    check_repeated_push(&generate_random_bytes(1 << 20), true);
+}
+
+#[test]
+fn large_push_replaces_a_damaged_object_that_its_parent_reaches() {
+    check_repeated_push(&generate_random_bytes(1 << 20), false);
+}
