@@ -47,6 +47,9 @@ pub struct NodeConfig {
     /// The pause between two passes that verify all stored data.
     #[serde(default = "get_default_scrub_interval", deserialize_with = "deserialize_duration")]
     pub scrub_interval: Duration,
+    /// Stored bytes per second that a pass verifies. The default covers all of them within a week.
+    #[serde(default, deserialize_with = "crate::units::deserialize_optional_size")]
+    pub scrub_rate: Option<u64>,
     /// How long a node is unreachable before its seats move to other nodes.
     #[serde(default = "get_default_replacement_timeout", deserialize_with = "deserialize_duration")]
     pub replacement_timeout: Duration,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use refquorum_config::NodeConfig;
 use refquorum_git::packed::PackSize;
-use refquorum_storage::{PackingOptions, StorageOptions};
+use refquorum_storage::{PackingOptions, ScrubRate, StorageOptions};
 use refquorum_transport::{Credentials, Transport, TransportOptions};
 
 use self::peer::PeerEndpoint;
@@ -39,6 +39,7 @@ pub(crate) fn build_storage_options(config: &NodeConfig) -> StorageOptions {
     StorageOptions {
         index_cache_bytes: config.cache.index_size,
         unreferenced_object_lifetime: config.retention,
+        scrub_rate: config.scrub_rate.map_or(ScrubRate::Automatic, ScrubRate::BytesPerSecond),
         scrub_interval: config.scrub_interval,
         packing: PackingOptions {
             min_size: PackSize { object_count: packing.min_object_count, ..defaults.min_size },
