@@ -26,6 +26,7 @@ fn check_repeated_push(content: &[u8], has_same_commit: bool) {
     cluster.kill_nodes(&[WEST_2, FAR_1]);
     push_commit("refs/heads/side", (!has_same_commit).then_some(&first_oid));
 
+    assert_contains(&cluster.read_log(EAST_1), "repairing an object");
     // No peer remains that could repair the copy.
     cluster.kill_nodes(&[EAST_2, WEST_1]);
     wait_until("a data file of east-1 has the intact blob", || {
@@ -42,7 +43,7 @@ fn attachment_replaces_a_damaged_duplicate() {
 
 #[test]
 fn attachment_replaces_a_duplicate_that_is_too_large_for_a_frame_thread() {
-    check_repeated_push(&[generate_random_bytes(100_000), vec![0; 1 << 20]].concat(), false);
+    check_repeated_push(&[generate_random_bytes(100_000), vec![0; 1 << 20]].concat(), true);
 }
 
 #[test]
