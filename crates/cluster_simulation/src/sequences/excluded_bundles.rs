@@ -91,8 +91,10 @@ fn repeated_purge_reports_a_bundle_that_was_saved_after_it() {
             std::fs::write(directory.join(file_name), "").unwrap();
             let purge = run_command(simulation.get_machine("west-2"), async move |cluster| {
                 let name = refquorum_types::RepositoryName::parse_str(name).unwrap();
-                let result =
-                    cluster.repositories.purge_repositories(&name, refquorum_cluster::PurgeScope::All).await;
+                let result = cluster
+                    .repositories
+                    .purge_repositories(Credential::for_node(), &name, refquorum_cluster::PurgeScope::All)
+                    .await;
                 Ok(result.unwrap_err().to_string())
             });
             let message = purge.await.unwrap();
