@@ -46,3 +46,4 @@ A generated pack could turn an edited whole blob into a delta. Now the peers sto
 - A push does not verify the stored objects that it only links to or uses as delta bases. The scrub does.
 - A large push is proposed once three replicas have inserted its pack. A further replica that already had the new value can vote before its own download ends.
 - In cluster version 6, a replica that has the new value of a large push downloads and verifies nothing.
+- A replica that discards an attachment, because it has expired or precedes an erasure, fetches only the objects that it lacks.

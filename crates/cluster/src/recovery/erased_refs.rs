@@ -1,7 +1,7 @@
 //! Keeps the refs that an erasure has removed out of the bundles of excluded data.
 //!
-//! A value is omitted only if the recovered replicas had it before the recovery. Any other may be the only copy of an
-//! acknowledged update, so it is saved and reported. See `journal/bugs/b254-excluded-bundles-and-erasure.md`.
+//! A value is omitted only if it was replaced before a purge that preceded the recovery. Any other may be the only copy
+//! of an acknowledged update, so it is saved and reported. See `journal/bugs/b254-excluded-bundles-and-erasure.md`.
 
 use std::io;
 use std::sync::Arc;
@@ -21,25 +21,36 @@ use crate::rpc::{Rpc, RpcResult, Service};
 
 const PAGE_LENGTH: usize = 4096;
 
-/// Asks for the receiver's horizon and its version of each name. Needs cluster version 7.
+/// Asks for the receiver's horizon, and for each name and version whether the receiver has replaced that version
+/// before its last purge. Needs cluster version 7.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ReadRefVersions(RepositoryId, Vec<RefName>);
+pub(crate) struct FindPurgedVersions(RepositoryId, Vec<(RefName, u64)>);
 
-impl Rpc for ReadRefVersions {
-    const PATH: &'static str = "/read-ref-versions";
+impl Rpc for FindPurgedVersions {
+    const PATH: &'static str = "/find-purged-versions";
     const TIMEOUT: Duration = Duration::from_mins(2);
     type Service = MembershipDriver;
-    type Response = (Horizon, Vec<u64>);
+    type Response = (Horizon, Vec<bool>);
 
     async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Self::Response> {
-        let reader = driver.clone();
-        let read_versions = move || {
+        let (Self(repository, versions), storage) = (self, driver.context.storage.clone());
+        let (reader, id) = (driver.clone(), repository.clone());
+        let copy = driver.context.run_blocking(move || reader.read_seat_copy(&id)).await?;
+        storage.wait_until_indexed(storage.get_last_position()).await;
+        let find_versions = move || {
             let mut registers = Registers::default();
-            registers.merge_registers(reader.read_seat_copy(&self.0)?.registers);
-            let versions = self.1.iter().map(|name| registers.get_version(name.as_str())).collect();
-            Ok((Horizon::from_registers(&registers), versions))
+            registers.merge_registers(copy.registers);
+            let horizon = Horizon::from_registers(&registers);
+            let is_purged = |(name, version): (RefName, u64)| {
+                // A source of the recovery can have the horizon and lack an earlier update. The recovered replicas
+                // then reuse the version of that update, which leaves an entry that is not purged.
+                let entries = scan_entries(&storage, &repository, &name, version + 1, 1)?;
+                Ok(registers.get_version(name.as_str()) > version
+                    && entries.iter().all(|entry| horizon.is_purged(entry)))
+            };
+            Ok((horizon, versions.into_iter().map(is_purged).collect::<io::Result<_>>()?))
         };
-        driver.context.run_blocking(read_versions).await
+        driver.context.run_blocking(find_versions).await
     }
 }
 
@@ -71,8 +82,9 @@ impl MembershipDriver {
         let (mut values, known_purge_count) = self.context.run_blocking(read_replica).await?;
         let mut may_have_erased_objects = true;
         if let Some(member) = member.filter(|_| self.context.has_version(ClusterVersion::V7)) {
-            let read_versions = |names| self.call_node(member, ReadRefVersions(repository.clone(), names));
-            let (horizon, _) = read_versions(Vec::new()).await?;
+            let find_purged_versions =
+                |versions| self.call_node(member, FindPurgedVersions(repository.clone(), versions));
+            let (horizon, _) = find_purged_versions(Vec::new()).await?;
             may_have_erased_objects =
                 horizon.erasure_count > read_collected_count(&self.context.storage, repository)?;
             // A purge first applies all earlier updates on a majority. One after the recovery says nothing of the
@@ -82,14 +94,13 @@ impl MembershipDriver {
                 && known_purge_count < horizon.purge_count
                 && Some(purge_epoch) < end_epoch
             {
-                let mut versions = Vec::new();
+                let mut results = Vec::new();
                 for page in values.chunks(PAGE_LENGTH) {
-                    versions.extend(
-                        read_versions(page.iter().map(|value| value.name.clone()).collect()).await?.1,
-                    );
+                    let versions = page.iter().map(|value| (value.name.clone(), value.version)).collect();
+                    results.extend(find_purged_versions(versions).await?.1);
                 }
-                let mut versions = versions.into_iter();
-                values.retain(|value| versions.next() <= Some(value.version));
+                let mut results = results.into_iter();
+                values.retain(|_| results.next() != Some(true));
             }
         }
         Ok((values.into_iter().map(|value| value.bundle_ref).collect(), may_have_erased_objects))

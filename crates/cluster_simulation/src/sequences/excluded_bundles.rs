@@ -1,5 +1,7 @@
 //! Erasures and purges that a node has missed, whose data a recovery has excluded.
 
+use refquorum_replication::Message;
+
 use super::*;
 
 impl Simulation {
@@ -8,15 +10,21 @@ impl Simulation {
         self.repeat_until_answered(self.get_machine("west-2"), build_erasure).await.map(drop)
     }
 
-    /// Stops east-1, and recovers its group from west-2 and far-1.
-    async fn exclude_east_1(&self) {
+    async fn try_erasure(&self) -> bool {
+        let erasure = Call { erases_bytes: true, ..Call::new(REPOSITORY, Request::CollectGarbage) };
+        self.send_call(self.get_machine("west-2"), erasure).await.is_success()
+    }
+
+    /// Stops east-1, erases the disks of `erased_names`, and recovers the group from the other nodes.
+    async fn exclude_east_1(&self, erased_names: &[&str]) {
         sleep(REACTION_TIME).await;
         self.record_losses(&self.machines, true);
         self.get_machine("east-1").kill_process();
-        self.erase_machines(&["east-2", "west-1"]);
+        self.erase_machines(erased_names);
+        self.clear_loss_filter();
         self.start_nodes(&FOUNDER_NAMES[1..]);
         sleep(REACTION_TIME).await;
-        self.run_recovery("west-2", &["east-1"]).await;
+        self.run_recovery("far-1", &["east-1"]).await;
         sleep(REACTION_TIME).await;
     }
 
@@ -39,7 +47,7 @@ fn bundle_omits_a_value_that_was_erased_before_the_recovery() {
         simulation.get_machine("east-1").create_image();
         simulation.push_commit("east-1", REPOSITORY, true).await?;
         simulation.erase_garbage().await?;
-        simulation.exclude_east_1().await;
+        simulation.exclude_east_1(&["east-2", "west-1"]).await;
         simulation.get_machine("east-1").restore_random_image(Scope::DataDirectory);
         simulation.settle_cluster().await?;
         assert!(!simulation.has_bundled_ref(&erased_oid));
@@ -55,24 +63,45 @@ fn bundle_keeps_an_excluded_update_despite_an_erasure_after_the_recovery() {
             sleep(REACTION_TIME).await;
             simulation.apply_to_machines(&["west-2", "far-1"], Machine::kill_process);
             let excluded_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
-            simulation.exclude_east_1().await;
+            simulation.exclude_east_1(&["east-2", "west-1"]).await;
             for _ in 0..3 {
                 simulation.push_commit("west-2", REPOSITORY, true).await?;
             }
-            let try_erasure = async || {
-                let erasure = Call { erases_bytes: true, ..Call::new(REPOSITORY, Request::CollectGarbage) };
-                simulation.send_call(simulation.get_machine("west-2"), erasure).await.is_success()
-            };
-            assert!(!try_erasure().await);
+            assert!(!simulation.try_erasure().await);
             if has_second_recovery {
-                simulation.exclude_east_1().await;
+                simulation.exclude_east_1(&["east-2", "west-1"]).await;
             }
             simulation.settle_cluster().await?;
-            assert!(!try_erasure().await);
+            assert!(!simulation.try_erasure().await);
             assert!(simulation.has_bundled_ref(&excluded_oid));
             Ok(())
         });
     }
+}
+
+#[test]
+fn bundle_keeps_an_update_that_the_recovery_source_missed_before_an_erasure() {
+    run_sequence(&[], 1, async |simulation| {
+        simulation.push_commit("east-1", REPOSITORY, true).await?;
+        sleep(REACTION_TIME).await;
+        simulation.set_loss_filter(|_, receiver, _| receiver == "far-1");
+        let excluded_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
+        sleep(REACTION_TIME).await;
+        simulation.get_machine("east-1").kill_process();
+        // far-1 applies the horizon of the erasure without a catch-up.
+        simulation.set_loss_filter(|_, receiver, message| {
+            receiver == "far-1" && !matches!(message, Message::Accept { .. } | Message::Commit { .. })
+        });
+        assert!(!simulation.try_erasure().await);
+        simulation.exclude_east_1(&["east-2", "west-1", "west-2"]).await;
+        assert_ne!(simulation.read_branch("far-1", REPOSITORY).await?, Some(excluded_oid.clone()));
+        for _ in 0..3 {
+            simulation.push_commit("far-1", REPOSITORY, true).await?;
+        }
+        simulation.settle_cluster().await?;
+        assert!(simulation.has_bundled_ref(&excluded_oid));
+        Ok(())
+    });
 }
 
 #[test]

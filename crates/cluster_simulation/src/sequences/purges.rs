@@ -15,14 +15,14 @@ const BARRIER_TIME: Duration = Duration::from_millis(150);
 const PROPAGATION_TIME: Duration = Duration::from_secs(1);
 
 impl Simulation {
-    fn set_loss_filter(&self, is_lost: impl Fn(&str, &str, &Message) -> bool + Send + 'static) {
+    pub(super) fn set_loss_filter(&self, is_lost: impl Fn(&str, &str, &Message) -> bool + Send + 'static) {
         let get_name = |node| FOUNDER_NAMES.into_iter().find(|name| NodeId::from_name(name) == node).unwrap();
         *self.network.loss_filter.lock() = Some(Box::new(move |sender, receiver, message| {
             is_lost(get_name(sender), get_name(receiver), message)
         }));
     }
 
-    fn clear_loss_filter(&self) {
+    pub(super) fn clear_loss_filter(&self) {
         self.network.loss_filter.lock().take();
     }
 
