@@ -15,5 +15,5 @@
 
 - **Cost:** one request per differing repository, and one more per 4,096 refs after a missed erasure. A purge that finds nothing sends one request to each node.
 - **Limits:** a completed purge finds a later bundle only under the name that the excluded node knew, and only on a responsive node.
-  The history check needs the entries since the recovery. Once they have expired or a shorter retention has purged them, the bundle omits an update that every source had missed before the erasure.
+  The history check needs the entries since the recovery. If they have expired or been purged, or the member has missed their updates, the bundle omits an update that every source had missed before the erasure.
 - **Tests:** `sequences::excluded_bundles`.
