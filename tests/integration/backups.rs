@@ -11,20 +11,21 @@ use std::process::{Child, Command, Stdio};
 use refquorum_config::TEMPORARY_FILE_PREFIX;
 use serde_json::{Value, json};
 
+use crate::export_generations::{find_newest_generation, list_generations};
 use crate::harness::*;
 use crate::transfer::{assert_settings, create_import, wrap_git};
 
-type RefMap = BTreeMap<String, String>;
+pub type RefMap = BTreeMap<String, String>;
 
 /// Creates a `repo` command whose relative paths resolve against `directory`.
-fn create_repo_command(cluster: &TestCluster, directory: impl AsRef<Path>, line: &str) -> Command {
+pub fn create_repo_command(cluster: &TestCluster, directory: impl AsRef<Path>, line: &str) -> Command {
     let mut command = cluster.create_admin_command(&format!("repo {line}"));
     command.current_dir(directory);
     command
 }
 
 /// Creates `name` with one commit that no other repository has, and returns its refs.
-fn create_distinct_repository(cluster: &TestCluster, name: &str) -> RefMap {
+pub fn create_distinct_repository(cluster: &TestCluster, name: &str) -> RefMap {
     let local = GitRepository::create_empty();
     local.commit_file("file", generate_random_bytes(2000));
     expect_success(&mut create_import(cluster, name, local.get_path()));
@@ -33,8 +34,17 @@ fn create_distinct_repository(cluster: &TestCluster, name: &str) -> RefMap {
 
 /// Deletes the repository `name`, restores it from `directory`, and returns its refs.
 fn restore_refs(cluster: &TestCluster, directory: impl AsRef<Path>, name: &str) -> RefMap {
+    restore_with_options(cluster, directory, name, &[])
+}
+
+fn restore_with_options(
+    cluster: &TestCluster,
+    directory: impl AsRef<Path>,
+    name: &str,
+    options: &[&str],
+) -> RefMap {
     cluster.open_remote(name).call_api(EAST_1, "DELETE", "", &Value::Null);
-    expect_success(&mut create_repo_command(cluster, directory, &format!("restore . {name}")));
+    expect_success(create_repo_command(cluster, directory, &format!("restore . {name}")).args(options));
     cluster.open_remote(name).list_refs(WEST_1)
 }
 
@@ -74,9 +84,8 @@ fn keeps_the_export_of_a_repository_whose_name_is_used_again() {
     cluster.run_admin("repo create reused/a");
     expect_success(&mut export);
     assert!(restore_refs(&cluster, &directory, name).is_empty());
-    let replaced: Vec<_> = fs::read_dir(directory.path().join("@replaced")).unwrap().collect();
-    assert_eq!(replaced.len(), 1);
-    assert_eq!(restore_refs(&cluster, replaced[0].as_ref().unwrap().path(), name), first_refs);
+    assert_eq!(list_generations(&directory, name).len(), 2);
+    assert_eq!(restore_with_options(&cluster, &directory, name, &["--generation=1"]), first_refs);
 }
 
 #[test]
@@ -96,40 +105,7 @@ fn restores_and_then_keeps_an_export_of_the_previous_release() {
     cluster.run_admin("repo delete released/a");
     create_distinct_repository(&cluster, name);
     expect_success(&mut create_repo_command(&cluster, &directory, "export . released"));
-    let replaced = fs::read_dir(directory.path().join("@replaced")).unwrap().next().unwrap().unwrap();
-    assert_eq!(restore_refs(&cluster, replaced.path(), name), local.list_refs());
-}
-
-/// Each step of the replacement ends with a sync, so the kills leave every intermediate state.
-#[test]
-fn export_that_is_killed_at_any_sync_leaves_the_old_or_the_new_repository() {
-    let (cluster, name) = (TestCluster::get_shared(), "killed/a");
-    let mut old_refs = create_distinct_repository(&cluster, name);
-    for sync_number in 1.. {
-        let directory = create_directory();
-        let create_export = || create_repo_command(&cluster, &directory, "export . killed");
-        expect_success(&mut create_export());
-        cluster.run_admin("repo delete killed/a");
-        cluster.run_admin("repo create killed/a --default-branch trunk");
-        let local = GitRepository::create_empty();
-        local.commit_file("file", generate_random_bytes(100));
-        local.run_git(&["push", &cluster.open_remote(name).get_url(EAST_1), "main:trunk"]);
-        let new_refs = cluster.open_remote(name).list_refs(EAST_1);
-
-        let mut export = create_export();
-        wrap_git(&mut export, directory.path(), "unset LD_PRELOAD");
-        let _library = preload_faults(&mut export, sync_number);
-        let is_complete = export.output().unwrap().status.success();
-        let actual = restore_refs(&cluster, &directory, name);
-        assert!(actual == new_refs || (!is_complete && actual == old_refs), "sync_number={sync_number}");
-        assert_settings(&cluster, name, [if actual == new_refs { "trunk" } else { "main" }, "sha1"]);
-        if is_complete {
-            assert!(sync_number > 3, "sync_number={sync_number}");
-            break;
-        }
-        cluster.run_admin("repo delete killed/a");
-        old_refs = create_distinct_repository(&cluster, name);
-    }
+    assert_eq!(restore_with_options(&cluster, &directory, name, &["--generation=0"]), local.list_refs());
 }
 
 #[test]
@@ -150,12 +126,12 @@ fn writes_a_damaged_bundle_again() {
     let expected = create_distinct_repository(&cluster, "damaged/a");
     let mut export = create_repo_command(&cluster, &directory, "export . damaged");
     expect_success(&mut export);
-    let bundle_file = directory.path().join("damaged/a.bundle");
-    let bundle = fs::read(&bundle_file).unwrap();
+    let find_bundle_file = || find_newest_generation(&directory, "damaged/a").join("0.bundle");
+    let bundle = fs::read(find_bundle_file()).unwrap();
     let mut inverted = bundle.clone();
     inverted[bundle.len() / 2] ^= 1;
     for content in [&bundle[..bundle.len() / 2], &inverted] {
-        fs::write(&bundle_file, content).unwrap();
+        fs::write(find_bundle_file(), content).unwrap();
         assert_contains(&expect_success(&mut export), "exported");
         assert_contains(&expect_success(&mut export), "unchanged");
     }
@@ -169,7 +145,7 @@ fn exports_repositories_that_are_renamed_or_swapped_during_the_run() {
         ["renames/a", "renames/b", "renames/c"].map(|name| create_distinct_repository(&cluster, name));
     let mut export = create_repo_command(&cluster, &directory, "export . renames --jobs 1");
     // The first bundle is that of `a`. It then swaps its name with `b`, and `c` gets a name that sorts first.
-    let hook = r#"[ "$1" = bundle ] && mkdir "$directory/@done" 2>/dev/null && for names in a:t b:a t:b c:0; do
+    let hook = r#"[ "$1" = pack-objects ] && mkdir "$directory/@done" 2>/dev/null && for names in a:t b:a t:b c:0; do
         "$EXECUTABLE" repo rename "renames/${names%:*}" "renames/${names#*:}" --dir "$CLUSTER" >/dev/null; done"#;
     wrap_git(
         export.env("EXECUTABLE", EXECUTABLE).env("CLUSTER", cluster.get_directory()),
@@ -189,7 +165,7 @@ fn exports_a_repository_again_whose_files_a_renamed_one_has_replaced() {
         ["covered/a", "covered/b", "covered/z"].map(|name| create_distinct_repository(&cluster, name));
     let mut export = create_repo_command(&cluster, &directory, "export . covered --jobs 1");
     // Each bundle has its renames. The third is that of `z`, under the name of the first.
-    let hook = r#"[ "$1" = bundle ] && for names in $(case $(grep -c '^bundle' "$directory/arguments") in
+    let hook = r#"[ "$1" = pack-objects ] && for names in $(case $(grep -c '^pack-objects' "$directory/arguments") in
         1) echo z:y;; 2) echo a:old y:a;; 3) echo a:final;; esac); do
         "$EXECUTABLE" repo rename "covered/${names%:*}" "covered/${names#*:}" --dir "$CLUSTER" >/dev/null; done"#;
     wrap_git(
@@ -317,7 +293,7 @@ fn git_configuration_neither_redirects_nor_fails_a_backup() {
     run_configured(&mut create_repo_command(&cluster, &directory, &format!("export . {}", remote.name)));
     assert_eq!(restore_refs(&cluster, &directory, &remote.name), local.list_refs());
     let (bundle, url) = (
-        directory.path().join(format!("{}.bundle", remote.name)),
+        find_newest_generation(&directory, &remote.name).join("0.bundle"),
         format!("file://{}", local.get_path().display()),
     );
     run_configured(&mut create_import(&cluster, "checked/bundle", bundle));
@@ -360,7 +336,7 @@ fn interrupted_restore_resumes_with_the_limit_and_an_ambiguous_default_branch() 
     remote.call_api(EAST_1, "PATCH", "", &settings).expect_status(200);
     expect_success(&mut create_repo_command(&cluster, &directory, &format!("export . {}", remote.name)));
     let refs = remote.list_refs(EAST_1);
-    let bundle = directory.path().join(format!("{}.bundle", remote.name));
+    let bundle = find_newest_generation(&directory, &remote.name).join("0.bundle");
     cluster.run_admin(&format!("repo purge {}", remote.name));
 
     // The first run fails at its push, and the test completes that push.
@@ -460,7 +436,7 @@ fn exports_a_repository_whose_clone_outlasts_its_token() {
 /// Starts an export of `name` that stops before it writes the bundle, until the file `resume` exists in `directory`.
 fn spawn_suspended_export(cluster: &TestCluster, directory: &Path, name: &str) -> Child {
     let mut export = create_repo_command(cluster, directory, &format!("export backup {name} --work-dir ."));
-    let hook = r#"case "$*" in *"bundle create"*)
+    let hook = r#"case "$*" in pack-objects*)
         touch "$directory/suspended"
         while [ -e "$directory/suspended" ] && [ ! -e "$directory/resume" ]; do sleep 0.05; done
         [ -e "$directory/resume" ] || exit 1
@@ -507,14 +483,16 @@ fn removes_the_temporary_files_of_a_killed_export() {
     for path in ["leftover/.lock", "leftover/.tmp012345", "leftover/.tmp012345.lock", "other/.tmp012345"] {
         fs::write(backup_directory.join(path), "").unwrap();
     }
+    fs::write(backup_directory.join(format!("leftover/{TEMPORARY_FILE_PREFIX}a@staging/0.bundle")), "")
+        .unwrap();
     let mut export = create_repo_command(&cluster, &directory, "export backup leftover/.tmpAbCdEf");
     expect_success(&mut export);
     let output = expect_success(Command::new("find").args(["-type", "f"]).current_dir(backup_directory));
     let mut paths: Vec<_> = output.lines().filter(|path| !path.ends_with("/.lock")).collect();
     paths.sort_unstable();
-    let expected =
-        "./@revocations.json ./leftover/.tmpAbCdEf.bundle ./leftover/.tmpAbCdEf.json ./other/.tmp012345";
-    assert_eq!(paths.join(" "), expected);
+    let files = ["0.bundle", "manifest.json", "refs"]
+        .map(|name| format!("./leftover/.tmpAbCdEf@generations/00000001/{name}"));
+    assert_eq!(paths.join(" "), format!("./@revocations.json {} ./other/.tmp012345", files.join(" ")));
 }
 
 #[test]
@@ -782,11 +760,12 @@ fn delayed_change_of_settings_does_not_undo_a_repeated_restore() {
     remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 1})).expect_status(200);
     expect_success(&mut create_repo_command(&cluster, &directory, "export . delayed"));
     let mut delayed_requests = Vec::new();
-    // The requests set the temporary limit, the default branch and the exported limit.
+    // The requests set `transfer_state`, the default branch and the exported limit.
     for patch_index in 0..3 {
         cluster.run_admin("repo delete delayed/a");
+        cluster.run_admin("repo create delayed/a --default-branch earlier");
         delayed_requests.push(intercept_settings_change(&cluster, directory.path(), patch_index));
-        expect_success(&mut create_repo_command(&cluster, &directory, "restore ."));
+        expect_success(&mut create_repo_command(&cluster, &directory, "restore . --overwrite"));
         let expected = json!({"max_stored_size": 2, "default_branch": "later"});
         remote.call_api(EAST_1, "PATCH", "", &expected).expect_status(200);
         let response = remote.call_api(WEST_1, "PATCH", "", &delayed_requests[patch_index]);
@@ -858,21 +837,23 @@ fn restores_a_repository_that_is_exactly_at_its_ref_limit() {
 }
 
 #[test]
-fn restore_fails_without_a_change_if_an_export_replaces_its_bundle() {
+fn restore_does_not_mix_its_generation_with_one_that_an_export_adds() {
     let (cluster, directory, name) = (TestCluster::get_shared(), create_directory(), "mixed/a");
     let remote = cluster.open_remote(name);
-    create_distinct_repository(&cluster, name);
-    expect_success(&mut create_repo_command(&cluster, &directory, "export first mixed"));
+    let first_refs = create_distinct_repository(&cluster, name);
+    expect_success(&mut create_repo_command(&cluster, &directory, "export . mixed"));
     remote.create_commit(EAST_1, &build_file_commit("refs/heads/trunk", None, "1"));
     remote.call_api(EAST_1, "PATCH", "", &json!({"default_branch": "trunk"})).expect_status(200);
     let expected = remote.list_refs(EAST_1);
-    expect_success(&mut create_repo_command(&cluster, &directory, "export second mixed"));
+    expect_success(&mut create_repo_command(&cluster, &directory, "export . mixed"));
+    fs::rename(find_newest_generation(&directory, name), directory.path().join("@added")).unwrap();
     cluster.run_admin("repo delete mixed/a");
-    let mut restore = create_repo_command(&cluster, &directory, "restore first");
-    let hook = r#"[ "$1" = clone ] && mv "$directory"/second/mixed/* "$directory/first/mixed""#;
+    let mut restore = create_repo_command(&cluster, &directory, "restore .");
+    let hook = r#"[ "$1" = init ] && mv "$directory/@added" "$directory/mixed/a@generations/00000002""#;
     wrap_git(&mut restore, directory.path(), hook);
-    assert_contains(&expect_failure(&mut restore), "was replaced while it was read");
-    remote.send_get(EAST_1, "").expect_status(404);
-    assert_eq!(restore_refs(&cluster, directory.path().join("first"), name), expected);
+    expect_success(&mut restore);
+    assert_eq!(remote.list_refs(EAST_1), first_refs);
+    assert_settings(&cluster, name, ["main", "sha1"]);
+    assert_eq!(restore_refs(&cluster, &directory, name), expected);
     assert_settings(&cluster, name, ["trunk", "sha1"]);
 }

@@ -5,6 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 
+use crate::export_generations::{find_newest_generation, restore_with_stock_git};
 use crate::harness::*;
 
 pub fn create_import(cluster: &TestCluster, arguments: &str, source: impl AsRef<Path>) -> Command {
@@ -162,8 +163,9 @@ fn restores_an_export_into_a_new_cluster() {
     assert!(arguments.contains("/a/history.git") && !arguments.contains(&cluster.description.admin_token));
     let sha256_refs = cluster.open_remote("b/sha256").list_refs(EAST_1);
     drop(cluster);
-    let bundle_file = directory.path().join("backup/a/history.bundle");
-    local.assert_mirrored_at(bundle_file.to_str().unwrap());
+    let generation = find_newest_generation(directory.path().join("backup"), "a/history");
+    assert_eq!(restore_with_stock_git(&generation), local.list_refs());
+    let bundle_file = generation.join("0.bundle");
 
     let cluster = start_empty_cluster();
     let bundle = fs::read(&bundle_file).unwrap();
@@ -201,8 +203,7 @@ fn exports_one_atomic_view_during_updates() {
         for _ in 0..10 {
             let mut command = cluster.create_admin_command(&format!("repo export . {}", remote.name));
             expect_success(command.current_dir(&directory));
-            let bundle_file = directory.path().join(format!("{}.bundle", remote.name));
-            let refs = GitRepository::clone_remote(&["--mirror", bundle_file.to_str().unwrap()]).list_refs();
+            let refs = restore_with_stock_git(&find_newest_generation(&directory, &remote.name));
             let tag_count = refs.keys().filter(|name| name.starts_with("refs/tags/")).count();
             assert_eq!(refs[MAIN], oids[(tag_count - 1) % 2], "tag_count={tag_count}");
         }

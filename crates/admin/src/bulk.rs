@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -56,6 +57,11 @@ pub(crate) struct Selection {
 }
 
 impl Selection {
+    /// Returns whether a selector is `name` itself, and not only its owner.
+    pub fn names_repository(&self, name: &RepositoryName) -> bool {
+        self.selectors.iter().any(|selector| selector.as_str() == name.as_str())
+    }
+
     /// Returns the sorted names.
     pub fn list_names(&self, client: &Client) -> Result<Vec<RepositoryName>> {
         let mut ids = self.list_owned_ids(client)?.into_iter().collect();
@@ -97,15 +103,23 @@ pub(crate) struct Outcome {
     pub status: &'static str,
     pub is_failure: bool,
     pub detail: String,
+    /// What an import has not copied. `detail` repeats it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    omissions: Vec<String>,
 }
 
 impl Outcome {
     pub fn from_success(status: &'static str, detail: String) -> Self {
-        Self { status, is_failure: false, detail }
+        Self { status, is_failure: false, detail, omissions: Vec::new() }
     }
 
     pub fn from_failure(status: &'static str, detail: String) -> Self {
-        Self { status, is_failure: true, detail }
+        Self { status, is_failure: true, detail, omissions: Vec::new() }
+    }
+
+    pub fn with_omissions(mut self, omissions: Vec<String>) -> Self {
+        self.detail.extend(omissions.iter().map(|omission| format!(", skipped {omission}")));
+        Self { omissions, ..self }
     }
 }
 
@@ -141,6 +155,7 @@ impl Parallelism {
         let job_style = ProgressStyle::with_template("{prefix} {wide_msg}")?;
         let name_width = items.iter().map(|item| get_name(item).as_str().len()).max().unwrap_or(0);
         let (pending_items, counts) = (Mutex::new(items.iter()), Mutex::new(BTreeMap::<_, usize>::new()));
+        let partial_count = AtomicUsize::new(0);
 
         let run_job = || -> Result<()> {
             let take_item = || pending_items.lock().next();
@@ -153,6 +168,7 @@ impl Parallelism {
                 bar.finish_and_clear();
                 bars.remove(&bar);
                 *counts.lock().entry((outcome.is_failure, outcome.status)).or_default() += 1;
+                partial_count.fetch_add((!outcome.omissions.is_empty()).into(), Ordering::Relaxed);
                 let text =
                     format!("{:name_width$}  {:10}  {}", repository.as_str(), outcome.status, outcome.detail);
                 bars.suspend(|| output.print_result(&ResultLine { repository, outcome: &outcome }, text))?;
@@ -170,7 +186,10 @@ impl Parallelism {
 
         let counts = counts.into_inner();
         let parts = counts.iter().map(|((_, status), count)| format!(", {count} {status}"));
-        let summary = format!("{} total{}", items.len(), parts.collect::<String>());
+        let mut summary = format!("{} total{}", items.len(), parts.collect::<String>());
+        if let partial_count @ 1.. = partial_count.into_inner() {
+            summary += &format!("; {partial_count} with omissions");
+        }
         ensure!(counts.keys().all(|(is_failure, _)| !is_failure), summary);
         eprintln!("{summary}");
         Ok(())

@@ -3,7 +3,7 @@
 //! Another user may be able to write to that directory. Each access below it is therefore relative to a directory
 //! descriptor, and follows no symbolic link.
 
-use std::ffi::CString;
+use std::ffi::{CString, OsStr};
 use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
@@ -16,10 +16,10 @@ use refquorum_config::TEMPORARY_FILE_PREFIX;
 use rustix::fs::{AtFlags, Dir, Mode, OFlags, fstat, mkdirat, openat, statat, unlinkat};
 use rustix::io::Errno;
 
-use super::export_files::REPLACED_DIRECTORY;
+use super::legacy_export::REPLACED_DIRECTORY;
 
 /// It is not a valid owner.
-pub(super) const LOCK_DIRECTORY: &str = ".locks";
+const LOCK_DIRECTORY: &str = ".locks";
 /// Every running export has a shared lock on this file in `LOCK_DIRECTORY`. Releases 0.3.0 and 0.4.0 left such a file
 /// in the directory of each owner.
 const LOCK_FILE: &str = ".lock";
@@ -38,7 +38,7 @@ pub(super) struct DirectoryLock {
 }
 
 /// Excludes other runs from one item. Whoever holds it from the first read of the cluster to the last write never
-/// replaces files by an older state.
+/// adds an older state after a newer one.
 pub(super) struct ItemLock<'a> {
     lock_directory: &'a File,
     file_name: String,
@@ -76,16 +76,16 @@ fn open_lock_file(lock_directory: &File, file_name: &str) -> io::Result<File> {
     }
 }
 
-/// Also returns whether it has created `LOCK_DIRECTORY`, which then has the access rights of `export_directory` as far
-/// as the user and the file system allow.
-fn open_lock_directory(export_directory: &File) -> io::Result<(File, bool)> {
-    let is_created = match mkdirat(export_directory, LOCK_DIRECTORY, Mode::from(0o777)) {
+/// Opens the subdirectory `name`, and returns whether it has created it. In that case it has the access rights of
+/// `parent`, as far as the user and the file system allow.
+pub(super) fn create_shared_directory(parent: &File, name: &OsStr) -> io::Result<(File, bool)> {
+    let is_created = match mkdirat(parent, name, Mode::from(0o777)) {
         Err(Errno::EXIST) => false,
         result => result.map(|()| true)?,
     };
-    let directory = open_entry(export_directory, LOCK_DIRECTORY, OFlags::DIRECTORY)?;
+    let directory = open_entry(parent, name, OFlags::DIRECTORY)?;
     if is_created {
-        let metadata = export_directory.metadata()?;
+        let metadata = parent.metadata()?;
         let (uid, gid) = (Some(metadata.uid()), Some(metadata.gid()));
         _ = fchown(&directory, uid, gid).or_else(|_| fchown(&directory, None, gid));
         _ = directory.set_permissions(metadata.permissions());
@@ -104,10 +104,16 @@ fn try_lock_file(file: &File) -> io::Result<bool> {
 
 impl DirectoryLock {
     /// Creates `export_directory` if it is absent. Removes the files of killed runs if no other run is in progress.
-    pub fn lock_directory(export_directory: &Path) -> io::Result<Self> {
+    pub fn lock_directory(export_directory: &Path) -> Result<Self> {
+        Self::acquire_lock(export_directory).with_context(|| {
+            format!("cannot create or lock {}", export_directory.join(LOCK_DIRECTORY).display())
+        })
+    }
+
+    fn acquire_lock(export_directory: &Path) -> io::Result<Self> {
         fs::create_dir_all(export_directory)?;
         let directory = File::open(export_directory)?;
-        let (lock_directory, is_first_run) = open_lock_directory(&directory)?;
+        let (lock_directory, is_first_run) = create_shared_directory(&directory, LOCK_DIRECTORY.as_ref())?;
         let file = open_lock_file(&lock_directory, LOCK_FILE)?;
         if try_lock_file(&file)? {
             let mut stale_names = list_entry_names(&lock_directory)?;
@@ -180,6 +186,19 @@ fn is_old_temporary_name(file_name: &str) -> bool {
     suffix.is_some_and(|suffix| suffix.len() == 6 && suffix.bytes().all(|byte| byte.is_ascii_alphanumeric()))
 }
 
+/// Removes a file, or a directory that has only files.
+fn remove_temporary_entry(directory: &File, name: &CString) -> Result<(), Errno> {
+    let Ok(subdirectory) = open_entry(directory, name, OFlags::DIRECTORY) else {
+        return unlinkat(directory, name, AtFlags::empty());
+    };
+    for file_name in list_entry_names(&subdirectory)? {
+        if !matches!(file_name.as_bytes(), b"." | b"..") {
+            unlinkat(&subdirectory, file_name, AtFlags::empty())?;
+        }
+    }
+    unlinkat(directory, name, AtFlags::REMOVEDIR)
+}
+
 /// Removes the temporary files in `directory`, and in its subdirectories down to `max_depth`.
 fn remove_temporary_files(directory: &File, max_depth: usize) -> Result<(), Errno> {
     let names = match list_entry_names(directory) {
@@ -191,7 +210,7 @@ fn remove_temporary_files(directory: &File, max_depth: usize) -> Result<(), Errn
     for name in &names {
         let file_name = name.to_string_lossy();
         if has_temporary_prefix(name) || (has_old_exports && is_old_temporary_name(&file_name)) {
-            unlinkat(directory, name, AtFlags::empty())?;
+            remove_temporary_entry(directory, name)?;
         } else if max_depth > 0 && !file_name.starts_with('.') {
             // It has one export directory per subdirectory.
             let depth = if file_name == REPLACED_DIRECTORY { max_depth + 1 } else { max_depth - 1 };

@@ -1,5 +1,6 @@
 //! Runs the `git` program. Credentials go into its environment, never into its arguments.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Seek, Write};
@@ -69,14 +70,13 @@ impl GitCommand {
     /// Starts a mirror clone, which needs a source and a directory as arguments. It does not copy the objects
     /// of a local repository. No `remote.origin` setting of the operator applies to it.
     pub fn start_clone() -> Self {
-        Self::new(
-            "clone",
-            &["--mirror", "--shared", "--template=", "--origin=refquorum-source", "--progress"],
-        )
-        .with_setting("init.defaultBranch", UNKNOWN_BRANCH)
-        .with_setting("transfer.bundleURI", "false")
-        // The cluster has its own checks, which accept some objects that Git's reject.
-        .with_setting("fetch.fsckObjects", "false")
+        Self::new("clone", &["--mirror", "--shared", "--template=", "--progress"])
+            // Git before 2.38.2 rejects `--origin` together with `--mirror`.
+            .with_setting("clone.defaultRemoteName", "refquorum-source")
+            .with_setting("init.defaultBranch", UNKNOWN_BRANCH)
+            .with_setting("transfer.bundleURI", "false")
+            // The cluster has its own checks, which accept some objects that Git's reject.
+            .with_setting("fetch.fsckObjects", "false")
     }
 
     pub fn with_setting(mut self, key: &str, value: &str) -> Self {
@@ -119,12 +119,17 @@ impl GitCommand {
         self
     }
 
-    pub fn with_input(mut self, input: String) -> Result<Self> {
+    pub fn with_input(self, input: String) -> Result<Self> {
         let mut input_file = tempfile::tempfile_in(&self.temporary_directory)?;
         input_file.write_all(input.as_bytes())?;
         input_file.rewind()?;
+        Ok(self.with_input_file(input_file))
+    }
+
+    /// Git reads from the current position of `input_file`.
+    pub fn with_input_file(mut self, input_file: File) -> Self {
         self.command.stdin(input_file);
-        Ok(self)
+        self
     }
 
     /// Appends the location of `source` as an argument. Only a named one may need the operator's configuration.
@@ -208,11 +213,28 @@ fn is_error_line(line: &str) -> bool {
     !line.is_empty() && !is_progress && !other_prefixes.iter().any(|prefix| line.starts_with(prefix))
 }
 
-#[derive(Default, PartialEq)]
+#[derive(Default)]
 pub(super) struct RefListing {
     pub refs: RefMap,
     /// Names that a cluster does not accept, such as `refs/stash`.
     pub invalid_names: Vec<String>,
+    /// The target of each symbolic ref, including `HEAD`.
+    pub symbolic_targets: BTreeMap<String, String>,
+}
+
+impl RefListing {
+    pub fn from_refs(refs: &RefMap) -> Self {
+        let mut listing = Self::default();
+        refs.iter().for_each(|(name, oid)| listing.insert_ref(name.as_bytes(), oid));
+        listing
+    }
+
+    fn insert_ref(&mut self, name: &[u8], oid: &str) {
+        match RefName::parse_bytes(name).ok().filter(is_creatable) {
+            Some(name) => drop(self.refs.insert(name.to_string(), oid.into())),
+            None => self.invalid_names.push(name.escape_ascii().to_string()),
+        }
+    }
 }
 
 /// What a source advertises as its `HEAD`.
@@ -221,7 +243,7 @@ pub(super) enum Head {
     Absent,
     /// Without `refs/heads/`.
     Branch(String),
-    /// `HEAD` is detached, or the source is a bundle, which stores no symbolic ref.
+    /// `HEAD` is detached or names no branch, or the source is a bundle, which stores no symbolic ref.
     Oid(String),
 }
 
@@ -243,6 +265,9 @@ pub(super) fn list_source(source: &Source, bar: &ProgressBar) -> Result<(RefList
         let (value, name) = (String::from_utf8_lossy(&line[..separator]), &line[separator + 1..]);
         // The target of a symbolic ref precedes its oid.
         let target = value.strip_prefix("ref: ");
+        if let Some(target) = target {
+            listing.symbolic_targets.insert(String::from_utf8_lossy(name).into(), target.into());
+        }
         if name == b"HEAD" {
             head = match (target.and_then(|target| target.strip_prefix("refs/heads/")), head) {
                 (Some(branch), _) => Head::Branch(branch.into()),
@@ -250,10 +275,7 @@ pub(super) fn list_source(source: &Source, bar: &ProgressBar) -> Result<(RefList
                 (None, head) => head,
             };
         } else if target.is_none() && name.starts_with(b"refs/") && !name.ends_with(b"^{}") {
-            match RefName::parse_bytes(name).ok().filter(is_creatable) {
-                Some(name) => drop(listing.refs.insert(name.to_string(), value.into())),
-                None => listing.invalid_names.push(name.escape_ascii().to_string()),
-            }
+            listing.insert_ref(name, &value);
         }
     }
     listing.invalid_names.sort();

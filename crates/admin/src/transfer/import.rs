@@ -1,4 +1,4 @@
-//! Imports repositories. It keeps no state: a second run compares the refs and sends what is missing.
+//! Imports repositories. A second run compares the refs and sends what is missing.
 
 use std::path::{Path, PathBuf};
 
@@ -9,23 +9,15 @@ use refquorum_types::RepositoryName;
 
 use super::TransferArguments;
 use super::git::{GitCommand, Head, RefListing, UNKNOWN_BRANCH, list_source, list_source_refs};
+use super::marker::{TransferMarker, check_transfer_finished};
+use super::omissions::{describe_lfs_omission, describe_ref_omissions};
 use super::push::{Push, is_push_retryable};
 use super::source::{Source, parse_source_list};
 use super::upload::{Upload, is_staging_ref};
 use crate::bulk::Outcome;
-use crate::client::{Client, RefMap, RepositoryDescription, RepositorySettings};
+use crate::client::{Client, RefMap, RepositorySettings};
 use crate::output::Output;
 use crate::repository::parse_object_format;
-
-/// Limits nothing, but tells an interrupted restore from a repository whose limit was removed after its restore.
-pub(super) const PENDING_SIZE_LIMIT: u64 = i64::MAX as u64;
-/// The default branch of a repository that a restore has created, until it has its refs.
-pub(super) const PENDING_BRANCH: &str = "restore-in-progress";
-
-pub(super) fn is_restore_unfinished(description: &RepositoryDescription) -> bool {
-    description.settings.default_branch == PENDING_BRANCH
-        || description.max_stored_size == Some(PENDING_SIZE_LIMIT)
-}
 
 #[derive(clap::Args)]
 pub struct ImportArguments {
@@ -60,13 +52,8 @@ pub(super) struct Import<'a> {
     pub name: &'a RepositoryName,
     pub destination: &'a DestinationArguments,
     pub bar: &'a ProgressBar,
-    /// The caller sets a size limit afterwards, so a repository with [`PENDING_BRANCH`] and without one first gets [`PENDING_SIZE_LIMIT`].
-    pub precedes_limit: bool,
-    /// The `max_stored_size` that the caller sets afterwards, if any. An existing repository gets [`PENDING_SIZE_LIMIT`]
-    /// before its refs change, with `--overwrite`, or if it is empty and neither it nor the export has a limit.
+    /// The `max_stored_size` that the repository gets after its refs. `None` leaves it unchanged.
     pub recorded_limit: Option<Option<u64>>,
-    /// A new repository first gets [`PENDING_BRANCH`].
-    pub is_restore: bool,
 }
 
 pub(crate) fn import_repositories(
@@ -86,56 +73,54 @@ pub(crate) fn import_repositories(
         &entries,
         |(name, _)| name,
         |(name, source), bar| {
-            Import {
-                client,
-                name,
-                destination,
-                bar,
-                precedes_limit: false,
-                recorded_limit: None,
-                is_restore: false,
-            }
-            .import_source(source, None, || Ok(()))
+            Import { client, name, destination, bar, recorded_limit: None }.import_source(source)
         },
     )
 }
 
 impl Import<'_> {
-    /// Without `settings`, the default branch and the object format are those of `source`.
-    /// `check_source` runs after the last read of `source`, and before the first change of the repository.
-    pub fn import_source(
-        &self,
-        source: &Source,
-        settings: Option<RepositorySettings>,
-        check_source: impl FnOnce() -> Result<()>,
-    ) -> Result<Outcome> {
-        let (listing, head) = list_source(source, self.bar)?;
-        self.check_ref_names(&listing)?;
-        let default_branch = select_default_branch(source, head, &listing.refs);
-        if let Some(existing) = self.client.find_description(self.name)? {
-            // Equal oids have the same object format.
-            let has_same_settings = match &settings {
-                Some(settings) => *settings == existing.settings,
-                None => {
-                    !listing.refs.is_empty()
-                        && default_branch.as_ref() == Some(&existing.settings.default_branch)
-                }
-            };
-            if has_same_settings && listing.refs == self.client.list_refs(self.name)? {
-                check_source()?;
-                return Ok(Outcome::from_success("unchanged", describe_listing(&listing)));
-            }
+    fn import_source(&self, source: &Source) -> Result<Outcome> {
+        let (source_listing, head) = list_source(source, self.bar)?;
+        self.check_ref_names(&source_listing)?;
+        let default_branch = select_default_branch(source, &head, &source_listing.refs);
+        // Equal oids have the same object format.
+        if let Some(branch) = default_branch.as_ref().filter(|_| !source_listing.refs.is_empty())
+            && self.is_imported(&source_listing.refs, |settings| settings.default_branch == *branch)?
+        {
+            let omissions = describe_ref_omissions(&source_listing, &head, branch);
+            return Ok(build_outcome(false, &source_listing.refs).with_omissions(omissions));
         }
         let directory = self.destination.transfer.create_clone_directory()?;
         let clone = directory.path();
         self.clone_source(source, clone)?;
-        check_source()?;
         ensure!(!clone.join("shallow").exists(), "the source is shallow: run `git fetch --unshallow` in it");
-        let listing = list_source_refs(&Source::from_path(clone)?, self.bar)?;
+        let listing = RefListing {
+            symbolic_targets: source_listing.symbolic_targets,
+            ..list_source_refs(&Source::from_path(clone)?, self.bar)?
+        };
         self.check_ref_names(&listing)?;
-        let settings =
-            settings.map_or_else(|| self.read_settings(clone, default_branch, &listing.refs), Ok)?;
-        self.import_clone(clone, &settings, &listing)
+        let settings = self.read_settings(clone, default_branch, &listing.refs)?;
+        let outcome = self.import_clone(clone, &settings, &listing.refs)?;
+        let mut omissions = describe_ref_omissions(&listing, &head, &settings.default_branch);
+        let lfs_omission = describe_lfs_omission(clone, &listing.refs, self.bar);
+        omissions.extend(
+            lfs_omission.context("the refs are imported, but the search for Git LFS pointers failed")?,
+        );
+        Ok(outcome.with_omissions(omissions))
+    }
+
+    /// Returns whether the repository is complete, and has `refs`, `recorded_limit` and the expected settings.
+    pub fn is_imported(
+        &self,
+        refs: &RefMap,
+        is_expected: impl Fn(&RepositorySettings) -> bool,
+    ) -> Result<bool> {
+        let has_settings = self.client.find_description(self.name)?.is_some_and(|existing| {
+            is_expected(&existing.settings)
+                && self.recorded_limit.is_none_or(|limit| limit == existing.max_stored_size)
+                && check_transfer_finished(&existing).is_ok()
+        });
+        Ok(has_settings && *refs == self.client.list_refs(self.name)?)
     }
 
     fn clone_source(&self, source: &Source, clone: &Path) -> Result<()> {
@@ -152,54 +137,38 @@ impl Import<'_> {
         run_clone(&Source::from_path(&link)?)
     }
 
-    pub fn import_empty(&self, settings: &RepositorySettings) -> Result<Outcome> {
-        // Without refs, nothing reads the clone.
-        self.import_clone(Path::new(""), settings, &RefListing::default())
-    }
-
-    fn import_clone(
+    /// Makes the repository equal to `settings` and `refs`, whose objects are in `clone`.
+    pub fn import_clone(
         &self,
         clone: &Path,
         settings: &RepositorySettings,
-        listing: &RefListing,
+        refs: &RefMap,
     ) -> Result<Outcome> {
-        let is_created = self.prepare_destination(settings)?;
-        let (client, name, object_format, bar) = (self.client, self.name, settings.object_format, self.bar);
-        let mut has_changed = is_created;
+        let Self { client, name, bar, recorded_limit, .. } = *self;
+        let marker =
+            TransferMarker { client, name, settings, recorded_limit, overwrite: self.destination.overwrite };
+        let mut has_changed = self.prepare_destination(&marker)?;
         client.run_with_failover(is_push_retryable, |url| {
             let remote_refs = client.list_refs(name)?;
-            self.check_remote_refs(&remote_refs, &listing.refs)?;
-            let description: RepositoryDescription = client.get_json(&format!("repos/{name}"))?;
-            let is_starting = description.settings.default_branch == PENDING_BRANCH;
-            let needs_pending_limit = match description.max_stored_size {
-                None if is_starting => self.precedes_limit,
-                Some(PENDING_SIZE_LIMIT) => false,
-                limit => {
-                    let is_unused = remote_refs.is_empty() && limit.is_none();
-                    let may_set_limit = |recorded: Option<u64>| {
-                        self.destination.overwrite || (is_unused && recorded.is_none())
-                    };
-                    remote_refs != listing.refs && self.recorded_limit.is_some_and(may_set_limit)
-                }
-            };
-            if needs_pending_limit {
-                client.set_size_limit(name, Some(PENDING_SIZE_LIMIT))?;
+            self.check_remote_refs(&remote_refs, refs)?;
+            let description = marker.read_description()?;
+            if remote_refs != *refs {
+                marker.mark_repository(&description, remote_refs.is_empty())?;
             }
-            has_changed |= remote_refs != listing.refs || description.settings != *settings;
-            let push = Push { client, url, name, object_format, clone, bar };
-            Upload { push, remote_refs, remote_default_branch: description.settings.default_branch }
-                .upload_refs(&listing.refs, &settings.default_branch)
+            has_changed |= remote_refs != *refs || description.settings != *settings;
+            let remote_default_branch = description.settings.default_branch;
+            let default_branch = marker.select_upload_branch(&remote_default_branch);
+            let push = Push { client, url, name, object_format: settings.object_format, clone, bar };
+            Upload { push, remote_refs, remote_default_branch }.upload_refs(refs, default_branch)
         })?;
-        if let Some(name) = find_difference(&listing.refs, &client.list_refs(name)?) {
+        if let Some(name) = find_difference(refs, &client.list_refs(name)?) {
             bail!("{name} differs from the source after the push");
         }
-        Ok(Outcome::from_success(
-            if has_changed { "imported" } else { "unchanged" },
-            describe_listing(listing),
-        ))
+        has_changed |= marker.finish_transfer()?;
+        Ok(build_outcome(has_changed, refs))
     }
 
-    fn check_ref_names(&self, listing: &RefListing) -> Result<()> {
+    pub fn check_ref_names(&self, listing: &RefListing) -> Result<()> {
         if let Some(name) = listing.invalid_names.first().filter(|_| !self.destination.skip_invalid_refs) {
             bail!("the cluster does not accept the ref name {name}: rename it, or pass --skip-invalid-refs");
         }
@@ -226,15 +195,11 @@ impl Import<'_> {
     }
 
     /// Creates the repository, or checks its settings. Returns whether it has created it.
-    fn prepare_destination(&self, settings: &RepositorySettings) -> Result<bool> {
-        let Some(existing) = self.client.find_description(self.name)?.map(|description| description.settings)
-        else {
-            let branch = if self.is_restore { PENDING_BRANCH } else { &settings.default_branch };
-            // The cluster would strip a prefix `refs/heads/` of the short name.
-            let default_branch = format!("refs/heads/{branch}");
-            let settings = RepositorySettings { default_branch, ..*settings };
-            return self.client.create_repository(self.name, &settings).map(|_| true);
+    fn prepare_destination(&self, marker: &TransferMarker) -> Result<bool> {
+        let Some(description) = self.client.find_description(self.name)? else {
+            return marker.create_marked_repository().map(|()| true);
         };
+        let (existing, settings) = (description.settings, marker.settings);
         ensure!(
             existing.object_format == settings.object_format,
             "the repository exists with {}, but the source has {}: delete it first",
@@ -242,7 +207,7 @@ impl Import<'_> {
             settings.object_format.as_str()
         );
         ensure!(
-            [&settings.default_branch, PENDING_BRANCH].contains(&&*existing.default_branch)
+            existing.default_branch == marker.select_upload_branch(&existing.default_branch)
                 || self.destination.overwrite,
             "the repository exists with default branch {}, but the source has {}: pass --overwrite to replace it",
             existing.default_branch,
@@ -272,12 +237,12 @@ fn find_usual_branch(refs: &RefMap, is_candidate: impl Fn(&String) -> bool) -> O
 }
 
 /// Returns `None` if the source advertises no `HEAD`.
-fn select_default_branch(source: &Source, head: Head, refs: &RefMap) -> Option<String> {
+fn select_default_branch(source: &Source, head: &Head, refs: &RefMap) -> Option<String> {
     let is_bundle = source.is_bundle();
     let branch = match head {
         Head::Absent => return None,
-        Head::Branch(branch) => return Some(branch),
-        Head::Oid(head_oid) => find_usual_branch(refs, |oid| is_bundle && *oid == head_oid),
+        Head::Branch(branch) => return Some(branch.clone()),
+        Head::Oid(head_oid) => find_usual_branch(refs, |oid| is_bundle && oid == head_oid),
     };
     Some(branch.or_else(|| find_usual_branch(refs, |_| true)).unwrap_or("main").into())
 }
@@ -290,9 +255,6 @@ fn find_difference<'a>(subset: &'a RefMap, refs: &RefMap) -> Option<&'a str> {
         .map(|(name, _)| name.as_str())
 }
 
-fn describe_listing(listing: &RefListing) -> String {
-    match listing.invalid_names.as_slice() {
-        [] => format!("{} refs", listing.refs.len()),
-        names => format!("{} refs, skipped {}", listing.refs.len(), names.join(" ")),
-    }
+pub(super) fn build_outcome(has_changed: bool, refs: &RefMap) -> Outcome {
+    Outcome::from_success(if has_changed { "imported" } else { "unchanged" }, format!("{} refs", refs.len()))
 }

@@ -1,14 +1,24 @@
 //! Moves whole repositories into and out of a cluster with the `git` program.
 
+mod bundle;
+mod clock;
 pub(crate) mod export;
-mod export_files;
 mod export_locks;
+mod generation;
+mod generation_store;
 mod git;
 pub(crate) mod import;
+mod legacy_export;
+mod marker;
+mod omissions;
+pub(crate) mod prune;
 mod push;
+pub(crate) mod restore;
 mod revocations;
+mod shard;
 mod source;
 mod upload;
+mod version_6;
 
 use std::path::PathBuf;
 

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use ureq::http::Method;
 
+use super::clock::Clocks;
 use super::export_locks::DirectoryLock;
 use crate::client::Client;
 
@@ -39,10 +40,12 @@ pub(super) fn export_revocations(
     client: &Client,
     export_directory: &Path,
     directory_lock: &DirectoryLock,
+    clocks: &Clocks,
 ) -> Result<()> {
     let _lock = directory_lock.lock_item(FILE_NAME, &ProgressBar::hidden())?;
     let mut list: RevocationList = client.get_json(LIST_PATH).context("cannot list the revoked tokens")?;
-    let (path, now) = (export_directory.join(FILE_NAME), UNIX_EPOCH.elapsed()?.as_secs());
+    let (path, now) =
+        (export_directory.join(FILE_NAME), clocks.read_time().earliest.duration_since(UNIX_EPOCH)?.as_secs());
     if path.try_exists()? {
         let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         // A damaged file is replaced, like a damaged bundle.

@@ -8,7 +8,6 @@ use refquorum_types::iterate_ancestors;
 use serde_json::{Value, json};
 use ureq::http::Method;
 
-use super::import::PENDING_BRANCH;
 use super::push::{Push, RefUpdate, is_push_too_large, is_rejected_with};
 use crate::client::RefMap;
 
@@ -60,15 +59,11 @@ impl Upload<'_> {
             Err(error) if is_rejected_with(&error, REFS_LIMIT_MESSAGE) => {}
             result => result?,
         }
-        // The mark of an unfinished restore stays until the end.
-        let is_pending = self.remote_default_branch == PENDING_BRANCH;
-        let early_branch = if is_pending { PENDING_BRANCH } else { default_branch };
-        self.set_default_branch(&self.select_interim_branch(source_refs, early_branch))?;
+        self.set_default_branch(&self.select_interim_branch(source_refs, default_branch))?;
         self.delete_refs(|name, oid| !source_refs.contains_key(name) && !is_staging_ref(name, oid))?;
-        self.set_default_branch(early_branch)?;
+        self.set_default_branch(default_branch)?;
         self.push_remaining_refs(source_refs)?;
-        self.delete_staging_refs(source_refs)?;
-        self.set_default_branch(default_branch)
+        self.delete_staging_refs(source_refs)
     }
 
     /// Deleted refs count towards `max_refs_size` until their purge, which a rejection starts in the background.

@@ -1,0 +1,241 @@
+//! The files of one generation, and the chain of generations that its restore reads. See `docs/backups.md`.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Seek, Write};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use refquorum_config::read_text;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
+
+use super::bundle::{parse_ref_line, read_bundle_header};
+use super::clock::rfc3339;
+use super::git::GitCommand;
+use crate::client::{RefMap, RepositorySettings};
+
+/// A reader ignores unknown fields of the manifest, so one that it must obey needs a new version.
+pub(super) const FORMAT_VERSION: u32 = 1;
+pub(super) const MANIFEST_FILE: &str = "manifest.json";
+const REF_CHANGES_FILE: &str = "refs";
+/// Replaces the oid in a line of `REF_CHANGES_FILE`.
+const DELETED_VALUE: &str = "deleted";
+const READ_BUFFER_SIZE: usize = 1 << 20;
+const MAX_CHAIN_LENGTH: usize = 256;
+/// The increments of a chain may always have this many bytes, even if its first generation is smaller.
+const MIN_INCREMENT_BUDGET: u64 = 1 << 20;
+
+/// A file in the directory of a generation.
+#[derive(Serialize, Deserialize)]
+pub(super) struct FileEntry {
+    pub name: String,
+    pub size: u64,
+    /// Releases before 0.3.0 recorded none.
+    pub xxh3_128: Option<String>,
+}
+
+fn compute_checksum(file: &File) -> Result<String> {
+    let (mut reader, mut hasher) = (BufReader::with_capacity(READ_BUFFER_SIZE, file), Xxh3::new());
+    while let buffer @ [_, ..] = reader.fill_buf()? {
+        hasher.update(buffer);
+        let length = buffer.len();
+        reader.consume(length);
+    }
+    reader.rewind()?;
+    Ok(format!("{:032x}", hasher.digest128()))
+}
+
+impl FileEntry {
+    pub fn describe_file(directory: &Path, name: &str) -> Result<Self> {
+        let file = File::open(directory.join(name))?;
+        Ok(Self { name: name.into(), size: file.metadata()?.len(), xxh3_128: Some(compute_checksum(&file)?) })
+    }
+
+    /// Verifies the checksum through the returned descriptor, so a replacement of the path cannot bypass it.
+    pub fn open_verified(&self, directory: &Path) -> Result<File> {
+        ensure!(!self.name.contains('/'), "invalid file name {:?} in {}", self.name, directory.display());
+        let path = directory.join(&self.name);
+        let describe_failure = || format!("cannot read {}", path.display());
+        let file = File::open(&path).with_context(describe_failure)?;
+        if let Some(expected) = &self.xxh3_128 {
+            let actual = compute_checksum(&file).with_context(describe_failure)?;
+            ensure!(
+                actual == *expected,
+                "{} is damaged: checksum={actual}, expected {expected}",
+                path.display()
+            );
+        }
+        Ok(file)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Manifest {
+    pub format_version: u32,
+    /// A file system that ignores letter case does not preserve it in the path.
+    pub name: Option<String>,
+    /// `None` for an export from before 0.3.0, which does not record `max_stored_size` either.
+    pub id: Option<String>,
+    #[serde(flatten)]
+    pub settings: RepositorySettings,
+    pub max_stored_size: Option<u64>,
+    /// Read before the refs.
+    pub erasure_version: Option<String>,
+    /// By the later of the exporting machine's clock and the cluster's.
+    #[serde(with = "rfc3339")]
+    pub completed_at: SystemTime,
+    /// By the earlier of the two.
+    #[serde(with = "rfc3339")]
+    pub earliest_completed_at: SystemTime,
+    /// The number of the generation that this one extends. `None` starts a chain.
+    pub parent: Option<u64>,
+    /// `None` for an export of a release up to 0.6.0, whose bundle has all refs in its header.
+    pub ref_changes: Option<FileEntry>,
+    /// The checksum of the refs after all changes of the chain. It detects a wrong parent.
+    pub all_refs_xxh3_128: Option<String>,
+    /// Each depends only on the earlier ones of the chain.
+    pub bundles: Vec<FileEntry>,
+}
+
+impl Manifest {
+    pub fn write_file(&self, directory: &Path) -> Result<()> {
+        let text = serde_json::to_string(self)? + "\n";
+        Ok(File::create_new(directory.join(MANIFEST_FILE))?.write_all(text.as_bytes())?)
+    }
+}
+
+pub(super) fn write_ref_changes(directory: &Path, old_refs: &RefMap, new_refs: &RefMap) -> Result<FileEntry> {
+    let deletions =
+        old_refs.keys().filter(|name| !new_refs.contains_key(*name)).map(|name| (name, DELETED_VALUE));
+    let updates = new_refs.iter().filter(|(name, oid)| old_refs.get(*name) != Some(oid));
+    let changes = deletions.chain(updates.map(|(name, oid)| (name, oid.as_str())));
+    let text: String = changes.map(|(name, value)| format!("{value} {name}\n")).collect();
+    File::create_new(directory.join(REF_CHANGES_FILE))?.write_all(text.as_bytes())?;
+    FileEntry::describe_file(directory, REF_CHANGES_FILE)
+}
+
+pub(super) fn compute_refs_checksum(refs: &RefMap) -> String {
+    let mut hasher = Xxh3::new();
+    refs.iter().for_each(|(name, oid)| hasher.update(format!("{oid} {name}\n").as_bytes()));
+    format!("{:032x}", hasher.digest128())
+}
+
+pub(super) struct Generation {
+    pub number: u64,
+    pub directory: PathBuf,
+    pub manifest: Manifest,
+}
+
+impl Generation {
+    pub fn read_directory(number: u64, directory: PathBuf) -> Result<Self> {
+        let path = directory.join(MANIFEST_FILE);
+        let manifest: Manifest = serde_json::from_str(&read_text(&path)?)
+            .with_context(|| format!("invalid file {}", path.display()))?;
+        let version = manifest.format_version;
+        ensure!(
+            version == FORMAT_VERSION,
+            "{} has format_version={version}, expected {FORMAT_VERSION}",
+            path.display()
+        );
+        Ok(Self { number, directory, manifest })
+    }
+
+    fn get_size(&self) -> u64 {
+        self.manifest.bundles.iter().chain(&self.manifest.ref_changes).map(|entry| entry.size).sum()
+    }
+}
+
+/// A generation after all of its ancestors. It is never empty.
+pub(super) struct Chain(pub Vec<Generation>);
+
+impl Chain {
+    pub fn get_last(&self) -> &Generation {
+        self.0.last().expect("a chain is never empty")
+    }
+
+    /// Pruning cannot delete an ancestor of a generation that it keeps, so every chain must end.
+    pub fn is_at_limit(&self) -> bool {
+        exceeds_chain_limit(&self.0.iter().map(Generation::get_size).collect::<Vec<_>>())
+    }
+
+    pub fn read_refs(&self) -> Result<RefMap> {
+        let mut refs = RefMap::new();
+        for Generation { directory, manifest, .. } in &self.0 {
+            if let Some(entry) = &manifest.ref_changes {
+                for line in BufReader::new(entry.open_verified(directory)?).lines() {
+                    match parse_ref_line(&line?)? {
+                        (name, value) if value == DELETED_VALUE => refs.remove(&name),
+                        (name, oid) => refs.insert(name, oid),
+                    };
+                }
+            } else if let Some(entry) = manifest.bundles.first() {
+                refs = read_bundle_header(&entry.open_verified(directory)?)
+                    .with_context(|| format!("invalid file {}", directory.join(&entry.name).display()))?;
+            }
+        }
+        let Generation { directory, manifest, .. } = self.get_last();
+        ensure!(
+            manifest
+                .all_refs_xxh3_128
+                .as_ref()
+                .is_none_or(|expected| *expected == compute_refs_checksum(&refs)),
+            "the refs of {} differ from all_refs_xxh3_128: its chain has a generation of another export",
+            directory.display()
+        );
+        Ok(refs)
+    }
+
+    fn open_bundles(&self) -> impl Iterator<Item = Result<File>> {
+        self.0.iter().flat_map(|generation| {
+            generation.manifest.bundles.iter().map(|entry| entry.open_verified(&generation.directory))
+        })
+    }
+
+    pub fn verify_bundles(&self) -> Result<()> {
+        self.open_bundles().try_for_each(|bundle| bundle.map(drop))
+    }
+
+    /// Creates a bare repository in `git_directory`, with the objects of the chain and without refs.
+    pub fn extract_objects(&self, git_directory: &Path, bar: &ProgressBar) -> Result<()> {
+        let object_format = self.get_last().manifest.settings.object_format.as_str();
+        GitCommand::new("init", &["--bare", "--template=", "--object-format", object_format])
+            .with_repository(git_directory)
+            .run_command(bar)?;
+        for bundle in self.open_bundles() {
+            let bundle = bundle?;
+            read_bundle_header(&bundle)?;
+            GitCommand::new("index-pack", &["--stdin", "--fix-thin", "-v"])
+                .with_repository(git_directory)
+                .with_input_file(bundle)
+                .run_command(bar)?;
+        }
+        Ok(())
+    }
+}
+
+fn exceeds_chain_limit(generation_sizes: &[u64]) -> bool {
+    generation_sizes.len() >= MAX_CHAIN_LENGTH
+        || generation_sizes[1..].iter().sum::<u64>() > generation_sizes[0].max(MIN_INCREMENT_BUDGET)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limits_the_length_and_the_size_of_a_chain() {
+        let cases: [(&[u64], bool); 6] = [
+            (&[1; 255], false),
+            (&[1; 256], true),
+            (&[1, 1 << 20], false),
+            (&[1, 1 << 20, 1], true),
+            (&[1 << 30, 1 << 30], false),
+            (&[1 << 30, 1 << 30, 1], true),
+        ];
+        for (sizes, expected) in cases {
+            assert_eq!(exceeds_chain_limit(sizes), expected, "sizes={sizes:?}");
+        }
+    }
+}

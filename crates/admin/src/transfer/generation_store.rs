@@ -1,0 +1,272 @@
+//! The generations of one name, in `OWNER/NAME@generations/NUMBER/`. One rename adds or removes each, so a visible
+//! generation is complete. Their numbers order them, and no clock does.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use refquorum_config::TEMPORARY_FILE_PREFIX;
+use refquorum_types::RepositoryName;
+
+use super::export_locks::{DirectoryLock, ItemLock, create_shared_directory};
+use super::generation::{Chain, Generation, MANIFEST_FILE};
+use super::legacy_export::LegacyExport;
+use crate::bulk::Selector;
+
+/// No repository name has an `@`.
+const DIRECTORY_SUFFIX: &str = "@generations";
+
+fn sync_path(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+/// The padding makes a shell sort the directories by number.
+fn format_number(number: u64) -> String {
+    format!("{number:08}")
+}
+
+/// Returns the sorted names in the paths of an export directory.
+fn list_path_names(export_directory: &Path) -> io::Result<Vec<RepositoryName>> {
+    let mut names = Vec::new();
+    for owner in fs::read_dir(export_directory)? {
+        let owner = owner?;
+        let owner_name = owner.file_name().to_string_lossy().into_owned();
+        if !RepositoryName::is_valid_owner(&owner_name) || !owner.path().is_dir() {
+            continue;
+        }
+        for file in fs::read_dir(owner.path())? {
+            let path = format!("{owner_name}/{}", file?.file_name().to_string_lossy());
+            let stem =
+                [DIRECTORY_SUFFIX, ".json", ".bundle"].iter().find_map(|suffix| path.strip_suffix(suffix));
+            names.extend(stem.and_then(|stem| RepositoryName::parse_str(stem).ok()));
+        }
+    }
+    names.sort();
+    names.dedup();
+    Ok(names)
+}
+
+/// The two names differ in letter case if the export was written to a file system that ignores it.
+pub(super) struct ExportedName {
+    pub name: RepositoryName,
+    pub path_name: RepositoryName,
+}
+
+/// Returns the names that match any of `selectors`, or all without a selector. Fails if a selector matches none.
+pub(super) fn list_exported_names(
+    export_directory: &Path,
+    selectors: &[Selector],
+) -> Result<Vec<ExportedName>> {
+    let directory_name = export_directory.display();
+    let path_names =
+        list_path_names(export_directory).with_context(|| format!("cannot read {directory_name}"))?;
+    ensure!(
+        !path_names.is_empty(),
+        "{directory_name} has no file OWNER/NAME.json and no OWNER/NAME{DIRECTORY_SUFFIX}"
+    );
+    let read_name = |path_name| ExportedName {
+        name: GenerationStore::new(export_directory, &path_name).read_recorded_name(),
+        path_name,
+    };
+    let mut names: Vec<_> = path_names.into_iter().map(read_name).collect();
+    names.sort_by_key(|entry| (entry.name.clone(), entry.name != entry.path_name));
+    names.dedup_by(|later, earlier| later.name == earlier.name);
+    for selector in selectors {
+        let has_match = names.iter().any(|entry| selector.matches_name(&entry.name));
+        ensure!(has_match, "{directory_name} has no export of {}", selector.as_str());
+    }
+    names.retain(|entry| {
+        selectors.is_empty() || selectors.iter().any(|selector| selector.matches_name(&entry.name))
+    });
+    Ok(names)
+}
+
+pub(super) struct GenerationStore<'a> {
+    export_directory: &'a Path,
+    name: &'a RepositoryName,
+    /// `name` without its owner.
+    stem: &'a str,
+    owner_directory: PathBuf,
+    pub directory: PathBuf,
+}
+
+impl<'a> GenerationStore<'a> {
+    pub fn new(export_directory: &'a Path, name: &'a RepositoryName) -> Self {
+        let (owner, stem) = name.as_str().split_once('/').expect("a name has an owner");
+        let owner_directory = export_directory.join(owner);
+        let directory = owner_directory.join(format!("{stem}{DIRECTORY_SUFFIX}"));
+        Self { export_directory, name, stem, owner_directory, directory }
+    }
+
+    fn get_legacy_export(&self) -> LegacyExport<'_> {
+        LegacyExport { directory: &self.owner_directory, stem: self.stem }
+    }
+
+    fn get_generation_directory(&self, number: u64) -> PathBuf {
+        self.directory.join(format_number(number))
+    }
+
+    fn list_directory_numbers(&self) -> Result<Vec<u64>> {
+        let entries = match fs::read_dir(&self.directory) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+            result => result.with_context(|| format!("cannot read {}", self.directory.display()))?,
+        };
+        let mut numbers = Vec::new();
+        for entry in entries {
+            let file_name = entry?.file_name().to_string_lossy().into_owned();
+            numbers.extend(file_name.parse().ok().filter(|number| format_number(*number) == file_name));
+        }
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    /// Returns the number that the files of an earlier release get by their move. It is 0, unless that release has
+    /// exported again after a downgrade.
+    fn find_legacy_number(&self) -> Result<Option<u64>> {
+        let legacy_export = self.get_legacy_export();
+        let has_metadata = legacy_export.has_metadata()?;
+        if !has_metadata && !legacy_export.has_bundle()? {
+            return Ok(None);
+        }
+        Ok(match self.list_directory_numbers()?.last() {
+            // An interrupted move leaves a bundle without metadata.
+            Some(number) => has_metadata.then_some(number + 1),
+            None => Some(0),
+        })
+    }
+
+    /// Returns the numbers of all generations in ascending order.
+    pub fn list_numbers(&self) -> Result<Vec<u64>> {
+        let legacy_number = self.find_legacy_number()?;
+        let mut numbers = self.list_directory_numbers()?;
+        numbers.extend(legacy_number.filter(|number| numbers.last() < Some(number)));
+        Ok(numbers)
+    }
+
+    pub fn read_generation(&self, number: u64) -> Result<Generation> {
+        let directory = self.get_generation_directory(number);
+        let migrated_export = LegacyExport::from_generation_directory(&directory);
+        if self.find_legacy_number()? == Some(number) {
+            self.get_legacy_export().read_generation(number)
+        } else if migrated_export.has_metadata()? {
+            migrated_export.read_generation(number)
+        } else {
+            Generation::read_directory(number, directory)
+        }
+    }
+
+    pub fn read_chain(&self, last_number: u64) -> Result<Chain> {
+        let (mut generations, mut next_number) = (Vec::new(), Some(last_number));
+        while let Some(number) = next_number {
+            let generation = self.read_generation(number)?;
+            next_number = generation.manifest.parent;
+            ensure!(
+                next_number < Some(number),
+                "the parent of {} does not precede it",
+                generation.directory.display()
+            );
+            generations.push(generation);
+        }
+        generations.reverse();
+        Ok(Chain(generations))
+    }
+
+    /// Returns the name of the store, in the letter case of its newest generation if that is readable.
+    pub fn read_recorded_name(&self) -> RepositoryName {
+        let read_name = || self.read_generation(self.list_numbers().ok()?.pop()?).ok()?.manifest.name;
+        let name = read_name().filter(|name| name.eq_ignore_ascii_case(self.name.as_str()));
+        name.and_then(|name| RepositoryName::parse_str(&name).ok()).unwrap_or_else(|| self.name.clone())
+    }
+
+    /// Waits for the other writers of the store, and removes what a killed one has left.
+    pub fn lock_store(
+        &'a self,
+        directory_lock: &'a DirectoryLock,
+        bar: &ProgressBar,
+    ) -> Result<StoreWriter<'a>> {
+        let _lock = directory_lock.lock_item(self.name.as_str(), bar)?;
+        let staging_directory =
+            self.owner_directory.join(format!("{TEMPORARY_FILE_PREFIX}{}@staging", self.stem));
+        match fs::remove_dir_all(&staging_directory) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            result => result.with_context(|| format!("cannot remove {}", staging_directory.display()))?,
+        }
+        // A killed writer may not have synced its last rename, on which this one relies.
+        if self.directory.try_exists()? {
+            sync_path(&self.directory)?;
+        }
+        Ok(StoreWriter { store: self, staging_directory, _lock })
+    }
+}
+
+/// The exclusive right to change a [`GenerationStore`].
+pub(super) struct StoreWriter<'a> {
+    store: &'a GenerationStore<'a>,
+    /// Holds a generation that is being written or deleted.
+    staging_directory: PathBuf,
+    _lock: ItemLock<'a>,
+}
+
+impl StoreWriter<'_> {
+    /// Moves the files of an earlier release into a generation, so that they cannot become stale at their path.
+    pub fn migrate_legacy_export(&self) -> Result<()> {
+        let legacy_export = self.store.get_legacy_export();
+        if let Some(number) = self.store.find_legacy_number()? {
+            self.publish_directory(number, |directory| {
+                Ok(legacy_export.duplicate_files(&LegacyExport::from_generation_directory(directory))?)
+            })?;
+        }
+        // Every export completes an interrupted move first, so files beside a later generation are not its remains.
+        let newest_number = self.store.list_directory_numbers()?.pop();
+        let is_native = |number| self.store.get_generation_directory(number).join(MANIFEST_FILE).exists();
+        if !newest_number.is_none_or(is_native) {
+            legacy_export.remove_files()?;
+        }
+        Ok(())
+    }
+
+    /// Durably adds the files that `write_files` creates in its argument, and returns the number of the generation.
+    pub fn add_generation(&self, write_files: impl FnOnce(&Path) -> Result<()>) -> Result<u64> {
+        let number = self.store.list_numbers()?.last().map_or(1, |number| number + 1);
+        self.publish_directory(number, write_files).map(|()| number)
+    }
+
+    fn publish_directory(&self, number: u64, write_files: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+        let Self { store, staging_directory, .. } = self;
+        fs::create_dir_all(&store.owner_directory)?;
+        let owner_directory = File::open(&store.owner_directory)?;
+        // Whoever can write to the owner's directory can add and prune its generations.
+        let create_directory =
+            |path: &Path| create_shared_directory(&owner_directory, path.file_name().unwrap_or_default());
+        create_directory(staging_directory)?;
+        write_files(staging_directory)?;
+        fs::read_dir(staging_directory)?.try_for_each(|entry| sync_path(&entry?.path()))?;
+        create_directory(&store.directory)?;
+        [staging_directory, &store.owner_directory, store.export_directory]
+            .into_iter()
+            .try_for_each(sync_path)?;
+        fs::rename(staging_directory, store.get_generation_directory(number))?;
+        Ok(sync_path(&store.directory)?)
+    }
+
+    /// The caller removes a generation before its parent.
+    pub fn remove_generation(&self, number: u64) -> Result<()> {
+        let directory = self.store.get_generation_directory(number);
+        let remove_directory = || {
+            fs::rename(&directory, &self.staging_directory)?;
+            sync_path(&self.store.directory)?;
+            fs::remove_dir_all(&self.staging_directory)?;
+            sync_path(&self.store.owner_directory)
+        };
+        remove_directory().with_context(|| format!("cannot remove {}", directory.display()))
+    }
+}
+
+impl Drop for StoreWriter<'_> {
+    /// Frees the space of a failed export. The next writer reports a failure.
+    fn drop(&mut self) {
+        _ = fs::remove_dir_all(&self.staging_directory);
+    }
+}

@@ -1,0 +1,112 @@
+//! The export of a repository by a release up to 0.6.0: `STEM.json` describes it, and `STEM.bundle` has all its refs.
+//!
+//! An interrupted export may have left `STEM.bundle.new`. The checksum in `STEM.json` tells which bundle is valid.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use refquorum_config::read_text;
+use serde::Deserialize;
+
+use super::generation::{FORMAT_VERSION, FileEntry, Generation, Manifest};
+use crate::client::RepositorySettings;
+
+/// Has one export directory per repository whose name another one had taken. It is not a valid owner.
+pub(super) const REPLACED_DIRECTORY: &str = "@replaced";
+/// The stem of the files after their move into a generation.
+const MIGRATED_STEM: &str = "export";
+/// In the order of removal. Without the first file, the others are no export.
+const EXTENSIONS: [&str; 3] = ["json", "bundle", "bundle.new"];
+
+/// Releases before 0.3.0 wrote none of the optional fields.
+#[derive(Deserialize)]
+struct Metadata {
+    name: Option<String>,
+    id: Option<String>,
+    #[serde(flatten)]
+    settings: RepositorySettings,
+    max_stored_size: Option<u64>,
+    /// False for a repository without refs.
+    has_bundle: bool,
+    bundle_xxh3_128: Option<String>,
+}
+
+pub(super) struct LegacyExport<'a> {
+    pub directory: &'a Path,
+    pub stem: &'a str,
+}
+
+impl<'a> LegacyExport<'a> {
+    pub fn from_generation_directory(directory: &'a Path) -> Self {
+        Self { directory, stem: MIGRATED_STEM }
+    }
+
+    fn get_path(&self, extension: &str) -> PathBuf {
+        self.directory.join(format!("{}.{extension}", self.stem))
+    }
+
+    pub fn has_metadata(&self) -> io::Result<bool> {
+        self.get_path("json").try_exists()
+    }
+
+    pub fn has_bundle(&self) -> io::Result<bool> {
+        self.get_path("bundle").try_exists()
+    }
+
+    /// The modification time of `STEM.json` dates the generation.
+    pub fn read_generation(&self, number: u64) -> Result<Generation> {
+        let path = self.get_path("json");
+        let Metadata { name, id, settings, max_stored_size, has_bundle, bundle_xxh3_128 } =
+            serde_json::from_str(&read_text(&path)?)
+                .with_context(|| format!("invalid file {}", path.display()))?;
+        // The size is unused, because no generation extends this one.
+        let [bundle, new_bundle] = ["bundle", "bundle.new"].map(|extension| FileEntry {
+            name: format!("{}.{extension}", self.stem),
+            size: 0,
+            xxh3_128: bundle_xxh3_128.clone(),
+        });
+        let is_new_bundle_valid =
+            bundle_xxh3_128.is_some() && new_bundle.open_verified(self.directory).is_ok();
+        let bundle = if is_new_bundle_valid { new_bundle } else { bundle };
+        let completed_at = fs::metadata(&path)?.modified()?;
+        let manifest = Manifest {
+            format_version: FORMAT_VERSION,
+            name,
+            id,
+            settings,
+            max_stored_size,
+            erasure_version: None,
+            completed_at,
+            earliest_completed_at: completed_at,
+            parent: None,
+            ref_changes: None,
+            all_refs_xxh3_128: None,
+            bundles: has_bundle.then_some(bundle).into_iter().collect(),
+        };
+        Ok(Generation { number, directory: self.directory.into(), manifest })
+    }
+
+    /// Gives `target` the same files, even if they are damaged. Some backup file systems have no hard links.
+    pub fn duplicate_files(&self, target: &LegacyExport) -> io::Result<()> {
+        for extension in EXTENSIONS {
+            let (source, target) = (self.get_path(extension), target.get_path(extension));
+            if source.try_exists()? && fs::hard_link(source.canonicalize()?, &target).is_err() {
+                fs::copy(&source, &target)?;
+                File::open(&target)?.set_modified(fs::metadata(&source)?.modified()?)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn remove_files(&self) -> io::Result<()> {
+        for path in EXTENSIONS.map(|extension| self.get_path(extension)) {
+            if path.try_exists()? {
+                fs::remove_file(path)?;
+                File::open(self.directory)?.sync_all()?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,108 @@
+//! Sets a repository's `transfer_state` before an import or a restore changes its refs, and clears it afterwards.
+
+use anyhow::{Result, ensure};
+use refquorum_types::{RepositoryName, TransferState};
+use serde_json::{Map, Value, json};
+use ureq::http::Method;
+
+use super::version_6;
+use crate::client::{Client, RepositoryDescription, RepositorySettings};
+
+pub(super) fn check_transfer_finished(description: &RepositoryDescription) -> Result<()> {
+    ensure!(
+        description.transfer_state.is_none(),
+        "an import or restore of this repository has not finished, so it is not exported: repeat that command, or run \
+         `repo update --clear-transfer-state`"
+    );
+    version_6::check_no_marker(description)
+}
+
+pub(super) struct TransferMarker<'a> {
+    pub client: &'a Client,
+    pub name: &'a RepositoryName,
+    /// The settings of the source.
+    pub settings: &'a RepositorySettings,
+    /// The `max_stored_size` of the source, if that records one. It is set last, because the objects may exceed it.
+    pub recorded_limit: Option<Option<u64>>,
+    pub overwrite: bool,
+}
+
+impl<'a> TransferMarker<'a> {
+    pub fn read_description(&self) -> Result<RepositoryDescription> {
+        self.client.get_json(&format!("repos/{}", self.name))
+    }
+
+    /// The cluster would strip a prefix `refs/heads/` of the short name.
+    fn format_default_branch(&self) -> String {
+        format!("refs/heads/{}", self.settings.default_branch)
+    }
+
+    /// Returns the default branch during the upload, for a repository that has `remote_branch`.
+    pub fn select_upload_branch(&self, remote_branch: &str) -> &'a str {
+        version_6::find_marker_branch(remote_branch).unwrap_or(&self.settings.default_branch)
+    }
+
+    pub fn create_marked_repository(&self) -> Result<()> {
+        let state =
+            if self.recorded_limit.is_some() { TransferState::Restoring } else { TransferState::Importing };
+        let request = json!({
+            "default_branch": self.format_default_branch(),
+            "object_format": self.settings.object_format,
+            "transfer_state": state,
+        });
+        match self.client.call_api::<Value>(Method::PUT, &format!("repos/{}", self.name), &request) {
+            Err(error) if version_6::is_transfer_state_rejected(&error) => {
+                version_6::create_marked_repository(self)
+            }
+            result => result.map(drop),
+        }
+    }
+
+    /// Marks an existing repository. Also removes a size limit that the transfer replaces.
+    pub fn mark_repository(&self, description: &RepositoryDescription, is_empty: bool) -> Result<()> {
+        let request = match description.transfer_state {
+            _ if self.overwrite && self.recorded_limit.is_some() => {
+                json!({"transfer_state": TransferState::Restoring, "max_stored_size": null})
+            }
+            None => json!({"transfer_state": TransferState::Importing}),
+            Some(_) => return Ok(()),
+        };
+        match self.client.update_settings(self.name, &request) {
+            Err(error) if version_6::is_transfer_state_rejected(&error) => {
+                version_6::mark_repository(self, description, is_empty)
+            }
+            result => result.map(drop),
+        }
+    }
+
+    /// Atomically sets the remaining settings and removes the mark. Returns whether that has changed anything.
+    pub fn finish_transfer(&self) -> Result<bool> {
+        let (description, mut request) = (self.read_description()?, Map::new());
+        let limit = description.max_stored_size;
+        let is_limit_pending = (description.transfer_state == Some(TransferState::Restoring)
+            && limit.is_none())
+            || version_6::is_limit_pending(&description);
+        let may_set_limit = self.overwrite || is_limit_pending;
+        // An import that takes over from an unfinished restore leaves the repository without a limit.
+        let new_limit =
+            self.recorded_limit.or(is_limit_pending.then_some(None)).filter(|new_limit| *new_limit != limit);
+        if let Some(new_limit) = new_limit.filter(|_| may_set_limit) {
+            request.insert("max_stored_size".into(), json!(new_limit));
+        }
+        if version_6::find_marker_branch(&description.settings.default_branch).is_some() {
+            request.insert("default_branch".into(), self.format_default_branch().into());
+        }
+        if description.transfer_state.is_some() {
+            request.insert("transfer_state".into(), Value::Null);
+        }
+        let has_changes = !request.is_empty();
+        if has_changes {
+            self.client.update_settings(self.name, &request.into())?;
+        }
+        ensure!(
+            new_limit.is_none() || may_set_limit,
+            "the refs are restored, but max_stored_size differs from the export: pass --overwrite to replace it"
+        );
+        Ok(has_changes)
+    }
+}

@@ -1,0 +1,26 @@
+//! What imports, exports and restores need to know about a repository besides its refs and objects.
+
+use refquorum_replication::Selector;
+use refquorum_types::{ClusterVersion, TransferState};
+
+use super::history::{HORIZON_NAME, Horizon};
+use crate::{RefSnapshot, Repositories, Repository, Result};
+
+impl Repositories {
+    /// A node of version 6 would describe a repository with a `transfer_state` as complete.
+    pub(super) fn check_transfer_state(&self, transfer_state: Option<TransferState>) -> Result<()> {
+        transfer_state.map_or(Ok(()), |_| self.context.require_version(ClusterVersion::V7, "transfer_state"))
+    }
+}
+
+impl Repository {
+    /// Returns a snapshot of the root, and an opaque value that every erasure changes.
+    pub async fn read_root_and_erasure_version(&self) -> Result<(RefSnapshot, String)> {
+        let snapshot = self.read_refs([Selector::Prefix(HORIZON_NAME.into())]).await?;
+        let erasure_count = Horizon::from_value(snapshot.0.get_value(HORIZON_NAME)).erasure_count;
+        // A recovery can lower the count, so that a later erasure repeats an earlier one's.
+        let recovery_epoch = self.repositories.context.membership.get_recovery_epoch();
+        let epoch_number = recovery_epoch.filter(|_| erasure_count > 0).map_or(0, |epoch| epoch.0);
+        Ok((snapshot, format!("{epoch_number}-{erasure_count}")))
+    }
+}

@@ -1,0 +1,395 @@
+//! The generations of an export directory: increments, `--at`, pruning, erasures, clocks and earlier releases.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::SystemTime;
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::backups::{RefMap, create_repo_command};
+use crate::harness::*;
+use crate::transfer::{assert_settings, wrap_git};
+
+const YEAR_SECONDS: i64 = 365 * 24 * 3600;
+
+/// Returns the directories of the generations of `name`, oldest first.
+pub fn list_generations(export_directory: impl AsRef<Path>, name: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(export_directory.as_ref().join(format!("{name}@generations"))).unwrap();
+    let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+    paths.sort();
+    paths
+}
+
+pub fn find_newest_generation(export_directory: impl AsRef<Path>, name: &str) -> PathBuf {
+    list_generations(export_directory, name).pop().unwrap()
+}
+
+pub fn read_manifest(generation: &Path) -> Value {
+    serde_json::from_slice(&fs::read(generation.join("manifest.json")).unwrap()).unwrap()
+}
+
+fn parse_number(generation: &Path) -> u64 {
+    generation.file_name().unwrap().to_str().unwrap().parse().unwrap()
+}
+
+/// Runs the commands of `docs/backups.md`, and returns the restored refs.
+pub fn restore_with_stock_git(generation: &Path) -> RefMap {
+    let (_, section) =
+        include_str!("../../docs/backups.md").split_once("### Restore with stock Git").unwrap();
+    let script = section.split("```").nth(1).unwrap().strip_prefix("sh").unwrap();
+    let (restored, manifest) = (GitRepository::create_uninitialized(), read_manifest(generation));
+    let mut command = Command::new("sh");
+    command.args(["-ec", script]).current_dir(generation.parent().unwrap());
+    command.envs(["object_format", "default_branch"].map(|field| (field, manifest[field].as_str().unwrap())));
+    command.env("last", parse_number(generation).to_string()).env("GIT_DIR", restored.get_path());
+    expect_success(command.env("GIT_CONFIG_GLOBAL", "/dev/null"));
+    restored.check_objects();
+    restored.list_refs()
+}
+
+/// A repository, its local clone and its export directory.
+struct Backup<'a> {
+    cluster: &'a TestCluster,
+    remote: Remote<'a>,
+    local: GitRepository,
+    directory: TempDir,
+}
+
+impl<'a> Backup<'a> {
+    fn new(cluster: &'a TestCluster) -> Self {
+        let remote = cluster.open_remote(&cluster.create_remote().name);
+        Self { cluster, remote, local: GitRepository::create_empty(), directory: create_directory() }
+    }
+
+    fn create_command(&self, line: &str) -> Command {
+        create_repo_command(self.cluster, &self.directory, &line.replace("NAME", &self.remote.name))
+    }
+
+    fn run_command(&self, line: &str) -> String {
+        expect_success(&mut self.create_command(line))
+    }
+
+    /// Returns whether the command has succeeded. With `fatal_sync_number` 0, it is not killed.
+    fn run_with_faults(&self, line: &str, clock_offset_seconds: i64, fatal_sync_number: i64) -> bool {
+        let (mut command, hook_directory) = (self.create_command(line), create_directory());
+        wrap_git(&mut command, hook_directory.path(), "unset LD_PRELOAD");
+        let (fault_file, _library) = preload_faults(&mut command, fatal_sync_number);
+        fault_file.write_all_at(&clock_offset_seconds.to_ne_bytes(), 0).unwrap();
+        command.output().unwrap().status.success()
+    }
+
+    fn push_refs(&self) -> RefMap {
+        self.local.run_git(&["push", "--mirror", &self.remote.get_url(EAST_1)]);
+        self.local.list_refs()
+    }
+
+    fn push_commit(&self, file_size: usize) -> RefMap {
+        self.local.commit_file("file", generate_random_bytes(file_size));
+        self.push_refs()
+    }
+
+    fn export_commit(&self, file_size: usize) -> RefMap {
+        let refs = self.push_commit(file_size);
+        assert_contains(&self.run_command("export . NAME"), "exported");
+        refs
+    }
+
+    /// Restores into a new repository, so the next export starts a new chain.
+    fn restore_refs(&self, options: &str) -> RefMap {
+        self.run_command("delete NAME");
+        self.run_command(format!("restore . NAME {options}").trim_end());
+        self.remote.list_refs(WEST_1)
+    }
+
+    fn list_generations(&self) -> Vec<PathBuf> {
+        list_generations(&self.directory, &self.remote.name)
+    }
+
+    fn list_numbers(&self) -> Vec<u64> {
+        self.list_generations().iter().map(|path| parse_number(path)).collect()
+    }
+
+    fn list_parents(&self) -> Value {
+        self.list_generations().iter().map(|path| read_manifest(path)["parent"].take()).collect()
+    }
+
+    fn read_files(&self) -> BTreeMap<PathBuf, Vec<u8>> {
+        let entries = self.list_generations().into_iter().flat_map(|path| fs::read_dir(path).unwrap());
+        entries
+            .map(|entry| entry.unwrap().path())
+            .map(|path| (path.clone(), fs::read(path).unwrap()))
+            .collect()
+    }
+
+    fn get_legacy_path(&self, extension: &str) -> PathBuf {
+        self.directory.path().join(format!("{}.{extension}", self.remote.name))
+    }
+
+    /// Writes the files with which release 0.6.0 exports the repository.
+    fn write_legacy_export(&self, bundle_extension: &str) {
+        let other_directory = create_directory();
+        self.run_command(&format!("export {} NAME", other_directory.path().display()));
+        let generation = find_newest_generation(&other_directory, &self.remote.name);
+        let manifest = read_manifest(&generation);
+        let metadata = json!({
+            "name": manifest["name"], "id": manifest["id"], "default_branch": "main", "object_format": "sha1",
+            "max_stored_size": null, "has_bundle": true, "bundle_xxh3_128": manifest["bundles"][0]["xxh3_128"],
+        });
+        fs::create_dir_all(self.get_legacy_path("json").parent().unwrap()).unwrap();
+        fs::write(self.get_legacy_path("json"), metadata.to_string()).unwrap();
+        fs::copy(generation.join("0.bundle"), self.get_legacy_path(bundle_extension)).unwrap();
+    }
+}
+
+fn format_current_time() -> String {
+    humantime::format_rfc3339_nanos(SystemTime::now()).to_string()
+}
+
+#[test]
+fn restores_every_incremental_generation_by_time_and_with_stock_git() {
+    let cluster = TestCluster::get_shared();
+    for object_format in ["sha1", "sha256"] {
+        let backup =
+            Backup { local: GitRepository::create_with_format(object_format), ..Backup::new(&cluster) };
+        backup.run_command("delete NAME");
+        backup.run_command(&format!("create NAME --object-format {object_format}"));
+        backup.local.commit_file("small", "1");
+        let start_time = format_current_time();
+        let mut states = vec![(backup.export_commit(100_000), format_current_time())];
+        let changes: [&[&str]; 7] = [
+            &["commit", "--allow-empty", "-m", "Second"],
+            &["branch", "topic", "main~"],
+            &["branch", "--move", "topic", "topic/child"],
+            &["tag", "--annotate", "-m", "Blob", "blob", "main:small"],
+            &["commit", "--allow-empty", "--amend", "-m", "Amended"],
+            &["branch", "--delete", "topic/child"],
+            &["reset", "--hard", "main@{1}"],
+        ];
+        for arguments in changes {
+            backup.local.run_git(arguments);
+            let (refs, old_files) = (backup.push_refs(), backup.read_files());
+            backup.run_command("export . NAME");
+            states.push((refs, format_current_time()));
+            let mut new_files = backup.read_files();
+            assert!(old_files.into_iter().all(|(path, content)| new_files.remove(&path) == Some(content)));
+            let added_size: usize = new_files.values().map(Vec::len).sum();
+            assert!((1..3000).contains(&added_size), "arguments={arguments:?}, added_size={added_size}");
+        }
+        assert_contains(&backup.run_command("export . NAME"), "unchanged");
+        assert_eq!(backup.list_parents(), json!([null, 1, 2, 3, 4, 5, 6, 7]));
+        for (generation, (expected, time)) in backup.list_generations().iter().zip(states) {
+            assert_eq!(restore_with_stock_git(generation), expected);
+            assert_eq!(backup.restore_refs(&format!("--at {time}")), expected);
+        }
+        assert_settings(&cluster, &backup.remote.name, ["main", object_format]);
+        for time in [start_time, format_current_time().replace('Z', "+05:30")] {
+            let mut restore = backup.create_command(&format!("restore . --at {time}"));
+            assert_contains(&expect_failure(&mut restore), "no generation was complete");
+        }
+    }
+}
+
+/// A recovery that loses updates moves refs back in the same way.
+#[test]
+fn keeps_the_commits_that_the_cluster_has_lost() {
+    let cluster = TestCluster::get_shared();
+    let backup = Backup::new(&cluster);
+    let (older_refs, lost_refs) = (backup.push_commit(10), backup.export_commit(10));
+    backup.local.run_git(&["reset", "--hard", "main~"]);
+    backup.push_refs();
+    backup.run_command("export . NAME");
+    backup.run_command("prune-exports . --keep 1h");
+    assert_eq!(backup.restore_refs(""), older_refs);
+    assert_eq!(backup.restore_refs("--generation 1"), lost_refs);
+    assert_contains(
+        &expect_failure(&mut backup.create_command("restore . NAME --generation 3")),
+        "does not exist",
+    );
+}
+
+#[test]
+fn pruning_deletes_whole_chains_and_keeps_the_newest_generation_of_a_deleted_repository() {
+    let cluster = TestCluster::get_shared();
+    let backup = Backup::new(&cluster);
+    let [.., expected] = [10, 600_000, 600_000, 10, 10].map(|file_size| backup.export_commit(file_size));
+    assert_eq!(backup.list_parents(), json!([null, 1, 2, null, 4]));
+    backup.run_command("delete NAME");
+    assert_contains(&backup.run_command("prune-exports . --keep 1h"), "deleted 0 of 5");
+
+    let bundle_file = backup.list_generations()[3].join("0.bundle");
+    let bundle = fs::read(&bundle_file).unwrap();
+    fs::write(&bundle_file, &bundle[..100]).unwrap();
+    assert_contains(&expect_failure(&mut backup.create_command("prune-exports . --keep 1ms")), "is damaged");
+    fs::write(&bundle_file, bundle).unwrap();
+    assert_contains(&backup.run_command("prune-exports . --keep 1ms"), "deleted 3 of 5");
+    assert_eq!(backup.list_numbers(), [4, 5]);
+    backup.run_command("restore .");
+    assert_eq!(backup.remote.list_refs(WEST_1), expected);
+}
+
+#[test]
+fn pruning_that_is_killed_at_any_sync_leaves_only_complete_generations() {
+    let cluster = TestCluster::get_shared();
+    for sync_number in 1.. {
+        let backup = Backup::new(&cluster);
+        let [first_refs, second_refs] = [10, 10].map(|file_size| backup.export_commit(file_size));
+        backup.restore_refs("");
+        let expected = [first_refs, second_refs, backup.export_commit(10)];
+        let is_complete = backup.run_with_faults("prune-exports . --keep 0s", 0, sync_number);
+        for generation in backup.list_generations() {
+            assert_eq!(restore_with_stock_git(&generation), expected[parse_number(&generation) as usize - 1]);
+        }
+        backup.run_command("prune-exports . --keep 0s");
+        let bundles =
+            expect_success(Command::new("find").arg(backup.directory.path()).args(["-name", "*.bundle"]));
+        assert_eq!(
+            (backup.list_numbers(), bundles.lines().count()),
+            (vec![3], 1),
+            "sync_number={sync_number}"
+        );
+        if is_complete {
+            assert!(sync_number > 4, "sync_number={sync_number}");
+            break;
+        }
+    }
+}
+
+#[test]
+fn export_and_pruning_after_an_erasure_remove_the_secret() {
+    let cluster = TestCluster::start_private(&[]);
+    let backup = Backup::new(&cluster);
+    let expected = backup.export_commit(10);
+    // Deflate stores random bytes unchanged.
+    let secret = generate_random_bytes(1000);
+    backup.local.commit_file("secret", &secret);
+    backup.export_commit(10);
+    backup.local.run_git(&["reset", "--hard", &expected[MAIN]]);
+    backup.push_refs();
+    backup.run_command("export . NAME");
+    let has_secret = || {
+        backup.read_files().values().any(|content| content.windows(100).any(|bytes| bytes == &secret[..100]))
+    };
+    assert!(has_secret());
+    for line in ["create other/a", "export . other", "delete other/a"].repeat(2) {
+        backup.run_command(line);
+    }
+
+    for line in ["gc NAME --retention 0s", "export . NAME", "prune-exports . --keep 0s --repository NAME"] {
+        backup.run_command(line);
+    }
+    assert!(!has_secret());
+    assert_eq!(backup.restore_refs(""), expected);
+    assert_eq!(list_generations(&backup.directory, "other/a").len(), 2);
+}
+
+#[test]
+fn wrong_local_clock_expires_no_generation() {
+    let cluster = TestCluster::get_shared();
+    let backup = Backup::new(&cluster);
+    for clock_offset_seconds in [-YEAR_SECONDS, -YEAR_SECONDS, 0, YEAR_SECONDS, 0, YEAR_SECONDS] {
+        let expected = backup.push_commit(10);
+        assert!(backup.run_with_faults("export . NAME", clock_offset_seconds, 0));
+        assert_eq!(backup.restore_refs(""), expected);
+    }
+    for clock_offset_seconds in [0, 2 * YEAR_SECONDS] {
+        assert!(backup.run_with_faults("prune-exports . --keep 1h", clock_offset_seconds, 0));
+    }
+    let prune_without_cluster = |retention| {
+        let mut command = create_command(&["repo", "prune-exports", ".", "--keep", retention]);
+        let (fault_file, _library) = preload_faults(command.current_dir(&backup.directory), 0);
+        fault_file.write_all_at(&(2 * YEAR_SECONDS).to_ne_bytes(), 0).unwrap();
+        expect_success(&mut command);
+        backup.list_numbers()
+    };
+    assert_eq!(prune_without_cluster("1h"), [1, 2, 3, 4, 5, 6]);
+    assert_eq!(prune_without_cluster("0s"), [6]);
+}
+
+#[test]
+fn damage_to_any_file_of_a_chain_fails_its_restore_and_starts_a_new_chain() {
+    let cluster = TestCluster::get_shared();
+    for file_name in ["0.bundle", "refs", "manifest.json"] {
+        let backup = Backup::new(&cluster);
+        let [_, expected] = [10, 10].map(|file_size| backup.export_commit(file_size));
+        fs::write(backup.list_generations()[0].join(file_name), "").unwrap();
+        assert_contains(
+            &expect_failure(&mut backup.create_command("restore .")),
+            &format!("00000001/{file_name}"),
+        );
+        backup.run_command("export . NAME");
+        assert_eq!(backup.restore_refs(""), expected, "file_name={file_name}");
+        backup.run_command("prune-exports . --keep 1ms");
+        assert_eq!(backup.list_numbers(), [3], "file_name={file_name}");
+    }
+}
+
+#[test]
+fn moves_an_export_of_release_0_6_into_generation_0_despite_a_kill_at_any_sync() {
+    let cluster = TestCluster::get_shared();
+    for sync_number in 1.. {
+        let backup = Backup::new(&cluster);
+        let old_refs = backup.push_commit(10);
+        backup.write_legacy_export("bundle");
+        let (time, new_refs) = (format_current_time(), backup.push_commit(10));
+        let is_complete = backup.run_with_faults("export . NAME", 0, sync_number);
+        let actual = backup.restore_refs("");
+        assert!(actual == new_refs || (!is_complete && actual == old_refs), "sync_number={sync_number}");
+        assert!(
+            actual == old_refs || !backup.get_legacy_path("bundle").exists(),
+            "sync_number={sync_number}"
+        );
+        backup.run_command("export . NAME");
+        assert_eq!(
+            ["json", "bundle"].map(|extension| backup.get_legacy_path(extension).exists()),
+            [false; 2]
+        );
+        assert_eq!(backup.restore_refs(&format!("--at {time}")), old_refs, "sync_number={sync_number}");
+        if is_complete {
+            let bundle_file = backup.list_generations()[0].with_file_name("00000000/export.bundle");
+            assert_eq!(
+                GitRepository::clone_remote(&["--mirror", bundle_file.to_str().unwrap()]).list_refs(),
+                old_refs
+            );
+            assert!(sync_number > 10, "sync_number={sync_number}");
+            break;
+        }
+    }
+}
+
+#[test]
+fn interrupted_export_of_release_0_6_after_a_downgrade_is_the_newest_generation() {
+    let cluster = TestCluster::get_shared();
+    let backup = Backup::new(&cluster);
+    let first_refs = backup.export_commit(10);
+    backup.write_legacy_export("bundle");
+    let second_refs = backup.push_commit(10);
+    backup.write_legacy_export("bundle.new");
+    assert_contains(&backup.run_command("restore ."), "unchanged   1 refs, generation 2");
+    assert_contains(&backup.run_command("export . NAME"), "unchanged");
+    assert!(!backup.get_legacy_path("bundle").exists());
+    assert_eq!(backup.restore_refs(""), second_refs);
+    assert_eq!(backup.restore_refs("--generation 1"), first_refs);
+}
+
+#[test]
+fn shards_export_each_repository_once_despite_renames_between_them() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    (0..20).for_each(|index| _ = cluster.run_admin(&format!("repo create sharded/{index}")));
+    let create_export =
+        |shard| create_repo_command(&cluster, &directory, &format!("export . sharded --shard {shard}"));
+    let first_count = expect_success(&mut create_export("0/2")).matches("generation 1").count();
+    assert!((1..20).contains(&first_count), "first_count={first_count}");
+    (0..20)
+        .for_each(|index| _ = cluster.run_admin(&format!("repo rename sharded/{index} sharded/{index}-new")));
+    expect_success(&mut create_export("1/2"));
+    for index in 0..20 {
+        let is_exported =
+            |suffix| directory.path().join(format!("sharded/{index}{suffix}@generations")).exists();
+        assert_ne!(is_exported(""), is_exported("-new"), "index={index}");
+    }
+    assert_contains(&expect_failure(&mut create_export("2/2")), "0 <= INDEX < COUNT");
+}

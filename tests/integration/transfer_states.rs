@@ -1,0 +1,157 @@
+//! The marks of unfinished imports and restores, and the omissions that an import reports.
+
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::backups::{create_distinct_repository, create_repo_command};
+use crate::export_generations::list_generations;
+use crate::harness::*;
+use crate::transfer::{create_import, wrap_git};
+
+fn fail_first_push(mut command: Command) {
+    let directory = create_directory();
+    wrap_git(&mut command, directory.path(), "[ \"$1\" = pack-objects ] && exit 1");
+    assert_contains(&expect_failure(&mut command), "git pack-objects failed");
+}
+
+#[track_caller]
+fn assert_export_fails(cluster: &TestCluster, directory: impl AsRef<Path>, name: &str) {
+    let mut export = create_repo_command(cluster, directory, &format!("export . {name}"));
+    assert_contains(&expect_failure(&mut export), "has not finished");
+}
+
+fn read_settings(remote: &Remote) -> Value {
+    let mut description = remote.send_get(WEST_1, "").expect_json(200);
+    json!(["default_branch", "max_stored_size", "transfer_state"].map(|field| description[field].take()))
+}
+
+#[test]
+fn unfinished_import_is_not_exported_even_after_a_rename_and_an_undeletion() {
+    let (cluster, directory, local) =
+        (TestCluster::get_shared(), create_directory(), GitRepository::create_empty());
+    local.commit_file("file", "1");
+    fail_first_push(create_import(&cluster, "marked/old", local.get_path()));
+    assert_export_fails(&cluster, &directory, "marked/old");
+    for line in ["rename marked/old marked/a", "delete marked/a", "undelete marked/a"] {
+        cluster.run_admin(&format!("repo {line}"));
+    }
+    assert_eq!(read_settings(&cluster.open_remote("marked/a")), json!(["main", null, "importing"]));
+    expect_success(&mut create_import(&cluster, "marked/a", local.get_path()));
+    let mut export = create_repo_command(&cluster, &directory, "export . marked");
+    expect_success(&mut export);
+
+    local.run_git(&["branch", "topic"]);
+    fail_first_push(create_import(&cluster, "marked/a", local.get_path()));
+    assert_export_fails(&cluster, &directory, "marked/a");
+    cluster.run_admin("repo update marked/a --clear-transfer-state");
+    assert_contains(&expect_success(&mut export), "unchanged");
+}
+
+#[test]
+fn unfinished_restore_into_a_repository_with_another_limit_is_not_exported() {
+    let (cluster, directory, name) = (TestCluster::get_shared(), create_directory(), "marked-limit/a");
+    create_distinct_repository(&cluster, name);
+    for (command, options) in
+        [("export .", ""), ("delete", ""), ("create", ""), ("update", " --max-stored-size 1MB")]
+    {
+        expect_success(&mut create_repo_command(&cluster, &directory, &format!("{command} {name}{options}")));
+    }
+    fail_first_push(create_repo_command(&cluster, &directory, "restore ."));
+    assert_eq!(read_settings(&cluster.open_remote(name)), json!(["main", 1_000_000, "importing"]));
+    assert_export_fails(&cluster, &directory, name);
+    assert_eq!(list_generations(&directory, name).len(), 1);
+}
+
+/// Each case is a restore that was killed after its last push. Release 0.6.0 set the first two marks.
+#[test]
+fn repeated_restore_completes_a_marked_repository_that_has_all_refs() {
+    let (cluster, directory, name) = (TestCluster::get_shared(), create_directory(), "marked-complete/a");
+    let remote = cluster.open_remote(name);
+    create_distinct_repository(&cluster, name);
+    remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 1})).expect_status(200);
+    expect_success(&mut create_repo_command(&cluster, &directory, "export . marked-complete"));
+    for marks in [
+        json!({"default_branch": "restore-in-progress", "max_stored_size": null}),
+        json!({"max_stored_size": i64::MAX}),
+        json!({"transfer_state": "restoring", "max_stored_size": null}),
+        json!({"transfer_state": "importing"}),
+    ] {
+        remote.call_api(EAST_1, "PATCH", "", &marks).expect_status(200);
+        assert_export_fails(&cluster, &directory, name);
+        expect_success(&mut create_repo_command(&cluster, &directory, "restore ."));
+        assert_eq!(read_settings(&remote), json!(["main", 1, null]), "marks={marks}");
+    }
+}
+
+#[test]
+fn cluster_of_version_6_rejects_transfer_state_and_uses_the_markers() {
+    let (mut cluster, directory, name) = (TestCluster::start_private(&[]), create_directory(), "released/a");
+    crate::stored_formats::open_format_2_fixture(&mut cluster);
+    cluster.wait_until_settled(EAST_1);
+    let (remote, request) = (cluster.open_remote(name), json!({"transfer_state": "importing"}));
+    assert_eq!(remote.call_api(EAST_1, "PUT", "", &request).expect_error(409), "upgrade_required");
+    let expected = create_distinct_repository(&cluster, name);
+    assert_eq!(remote.call_api(EAST_1, "PATCH", "", &request).expect_error(409), "upgrade_required");
+    remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 1})).expect_status(200);
+    let create_command = |line| create_repo_command(&cluster, &directory, line);
+    expect_success(&mut create_command("export . released"));
+    for (line, marks) in [
+        ("restore .", json!(["restore-in-progress", null, null])),
+        ("restore . --overwrite", json!(["main", i64::MAX, null])),
+    ] {
+        cluster.run_admin("repo delete released/a");
+        if line.ends_with("--overwrite") {
+            cluster.run_admin("repo create released/a");
+        }
+        fail_first_push(create_command(line));
+        assert_eq!(read_settings(&remote), marks);
+        assert_export_fails(&cluster, &directory, name);
+        expect_success(&mut create_command("restore ."));
+        assert_eq!(
+            (read_settings(&remote), &remote.list_refs(WEST_1)),
+            (json!(["main", 1, null]), &expected)
+        );
+    }
+}
+
+#[test]
+fn import_reports_what_it_omits() {
+    let (cluster, local) = (TestCluster::get_shared(), GitRepository::create_empty());
+    let list_omissions = |name: &str| {
+        let output =
+            create_import(&cluster, &format!("omitted/{name} --json"), local.get_path()).output().unwrap();
+        assert!(output.status.success(), "output={output:?}");
+        let omissions = serde_json::from_slice::<Value>(&output.stdout).unwrap()["omissions"].take();
+        assert_eq!(output.stderr.ends_with(b"; 1 with omissions\n"), !omissions.is_null());
+        omissions
+    };
+    let pointer =
+        format!("version https://git-lfs.github.com/spec/v1\noid sha256:{}\nsize 1\n", "a".repeat(64));
+    local.commit_file("manual", format!("A pointer has this format:\n{pointer}"));
+    assert_eq!(list_omissions("complete"), Value::Null);
+
+    local.run_git(&["checkout", "--detach"]);
+    let oid = local.commit_file("file", "1");
+    assert_eq!(
+        list_omissions("detached"),
+        json!([format!("detached HEAD {oid} (the default branch is main)")])
+    );
+
+    local.run_git(&["update-ref", "refs/meta/config", "HEAD"]);
+    local.run_git(&["symbolic-ref", "HEAD", "refs/meta/config"]);
+    for _ in 0..2 {
+        assert_eq!(list_omissions("meta"), json!(["HEAD -> refs/meta/config (the default branch is main)"]));
+    }
+
+    local.run_git(&["checkout", "main"]);
+    local.commit_file("large", pointer);
+    local.commit_file("large", "only the history has the pointer");
+    local.run_git(&["symbolic-ref", "refs/heads/master", MAIN]);
+    let expected = json!([
+        "the link of symbolic ref refs/heads/master to refs/heads/main (it is an ordinary ref)",
+        "the content of 1 Git LFS pointers",
+    ]);
+    assert_eq!(list_omissions("lfs"), expected);
+}
