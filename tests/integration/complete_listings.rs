@@ -5,6 +5,7 @@ use std::net::{TcpListener, TcpStream};
 
 use serde_json::{Value, json};
 
+use crate::export_generations::{find_newest_generation, read_manifest};
 use crate::harness::*;
 
 fn rename_repository(cluster: &TestCluster, name: &str, new_name: &str) {
@@ -105,7 +106,7 @@ fn exports_and_lists_a_repository_that_is_renamed_into_an_earlier_page_of_every_
             }
         }
     });
-    for name in ["skipped/a.json", "skipped/m.json"] {
-        assert!(directory.path().join(name).exists(), "the export lacks {name}");
+    for name in ["skipped/a", "skipped/m"] {
+        assert_eq!(read_manifest(&find_newest_generation(&directory, name))["name"], name);
     }
 }

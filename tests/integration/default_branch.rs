@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 
+use crate::export_generations::{find_newest_generation, read_manifest};
 use crate::harness::*;
 use crate::transfer::{assert_settings, create_import, wrap_git};
 
@@ -82,8 +83,7 @@ fn export_has_the_default_branch_of_its_refs() {
     wrap_git(export.current_dir(&directory), directory.path(), hook);
     expect_success(&mut export);
     assert_settings(&cluster, "switched/a", ["trunk", "sha1"]);
-    let metadata = std::fs::read_to_string(directory.path().join("switched/a.json")).unwrap();
-    assert_contains(&metadata, r#""default_branch":"trunk""#);
+    assert_eq!(read_manifest(&find_newest_generation(&directory, "switched/a"))["default_branch"], "trunk");
 }
 
 #[test]

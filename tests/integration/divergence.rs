@@ -128,7 +128,7 @@ fn lists_and_exports_the_other_repositories_during_a_divergence() {
     let directory = create_directory();
     let line = format!("repo export {}", directory.path().display());
     assert_contains(&expect_failure(&mut cluster.create_admin_command(&line)), "cluster divergence list");
-    assert!(directory.path().join("fixture/intact.bundle").exists());
+    assert!(directory.path().join("fixture/intact@generations/00000001/0.bundle").exists());
 }
 
 /// Version 0.1.0 has already copied the other refs of the discarded push to the kept node.

@@ -22,13 +22,17 @@ fn run_tar(cluster: &TestCluster, arguments: &[&str], archive: &Path) {
 }
 
 /// Every node has another address than in the stored cluster map. Two nodes start with empty disks.
+pub fn open_format_2_fixture(cluster: &mut TestCluster) {
+    assert!(cluster.process.stop_cluster().unwrap().success());
+    fs::remove_dir_all(cluster.get_directory().join("nodes")).unwrap();
+    run_tar(cluster, &["--extract"], &Path::new(FIXTURE_DIRECTORY).join("format-2.tar.gz"));
+    cluster.reopen_cluster();
+}
+
 #[test]
 fn opens_the_data_directories_of_format_2() {
     let mut cluster = TestCluster::start_private(&[]);
-    assert!(cluster.process.stop_cluster().unwrap().success());
-    fs::remove_dir_all(cluster.get_directory().join("nodes")).unwrap();
-    run_tar(&cluster, &["--extract"], &Path::new(FIXTURE_DIRECTORY).join("format-2.tar.gz"));
-    cluster.reopen_cluster();
+    open_format_2_fixture(&mut cluster);
 
     let expected_text = fs::read(Path::new(FIXTURE_DIRECTORY).join("format-2.json")).unwrap();
     let expected_refs: Value = serde_json::from_slice(&expected_text).unwrap();

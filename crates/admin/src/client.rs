@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use refquorum_config::{SIGNATURE_HEADER, TokenKeys};
-use refquorum_types::{ObjectFormat, RepositoryName};
+use refquorum_types::{ObjectFormat, RepositoryName, TransferState};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -42,6 +42,9 @@ pub(crate) struct RepositoryDescription {
     pub max_stored_size: Option<u64>,
     /// Nodes of releases up to 0.5.0 send none.
     pub settings_version: Option<String>,
+    /// Nodes of releases up to 0.6.0 send none.
+    pub erasure_version: Option<String>,
+    pub transfer_state: Option<TransferState>,
 }
 
 #[derive(Debug, thiserror::Error)]

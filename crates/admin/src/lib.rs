@@ -53,6 +53,15 @@ impl<C: clap::Subcommand> GroupArguments<C> {
 pub fn run_admin_command(command: AdminCommand) -> Result<ExitCode> {
     let result = match command {
         AdminCommand::Cluster(arguments) => arguments.run_with(cluster::run_cluster_command),
+        // This command also works without a cluster.
+        AdminCommand::Repo(GroupArguments {
+            command: repository::RepositoryCommand::PruneExports(arguments),
+            json,
+            connection,
+        }) => {
+            let client = connection.create_client().ok();
+            transfer::prune::prune_exports(client.as_ref(), Output { is_json: json }, &arguments)
+        }
         AdminCommand::Repo(arguments) => arguments.run_with(repository::run_repository_command),
         AdminCommand::Token(arguments) => arguments.run_with(token::run_token_command),
     };

@@ -14,7 +14,7 @@ use ureq::http::Method;
 use crate::bulk::{TICK_INTERVAL, parse_owner};
 use crate::client::{Client, RepositorySettings};
 use crate::output::{Output, format_table};
-use crate::transfer::{export, import};
+use crate::transfer::{export, import, prune, restore};
 use crate::{history, verification};
 
 #[derive(clap::Subcommand)]
@@ -48,7 +48,11 @@ pub enum RepositoryCommand {
         repository: NameArgument,
         /// Reject new objects above this stored size, such as 10GiB
         #[arg(long, value_name = "SIZE|none", value_parser = parse_size_limit)]
-        max_stored_size: Value,
+        #[arg(required_unless_present = "clear_transfer_state")]
+        max_stored_size: Option<Value>,
+        /// Declare the repository complete, although an import or a restore has not finished
+        #[arg(long)]
+        clear_transfer_state: bool,
     },
     /// Delete a repository; it can be undeleted within the nodes' retention
     Delete(NameArgument),
@@ -76,10 +80,12 @@ pub enum RepositoryCommand {
     Verify(verification::VerifyArguments),
     /// Copy repositories from paths, bundles or Git URLs; run it again to resume
     Import(import::ImportArguments),
-    /// Write repositories to a directory of Git bundles; run it again to resume or to update it
+    /// Add a generation of each changed repository to a directory of Git bundles
     Export(export::ExportArguments),
     /// Recreate repositories from a directory that `repo export` wrote; run it again to resume
-    Restore(export::RestoreArguments),
+    Restore(restore::RestoreArguments),
+    /// Delete the generations of an export directory that no restore within --keep needs
+    PruneExports(prune::PruneArguments),
 }
 
 #[derive(clap::Args)]
@@ -132,8 +138,16 @@ pub(crate) fn run_repository_command(
             client.call_api::<Value>(Method::DELETE, &format!("repos/{name}"), &Value::Null)?;
             output.print_result(&json!({"name": name}), format_args!("deleted {name}"))
         }
-        RepositoryCommand::Update { repository: NameArgument { name }, max_stored_size } => {
-            let request = json!({"max_stored_size": max_stored_size});
+        RepositoryCommand::Update {
+            repository: NameArgument { name },
+            max_stored_size,
+            clear_transfer_state,
+        } => {
+            let fields = [
+                ("max_stored_size", max_stored_size),
+                ("transfer_state", clear_transfer_state.then_some(Value::Null)),
+            ];
+            let request = fields.into_iter().filter_map(|(field, value)| Some((field, value?))).collect();
             let response: Value = client.call_api(Method::PATCH, &format!("repos/{name}"), &request)?;
             output.print_result(&response, format_args!("updated {name}"))
         }
@@ -157,7 +171,8 @@ pub(crate) fn run_repository_command(
         RepositoryCommand::Verify(arguments) => verification::verify_repositories(client, output, &arguments),
         RepositoryCommand::Import(arguments) => import::import_repositories(client, output, &arguments),
         RepositoryCommand::Export(arguments) => export::export_repositories(client, output, &arguments),
-        RepositoryCommand::Restore(arguments) => export::restore_repositories(client, output, &arguments),
+        RepositoryCommand::Restore(arguments) => restore::restore_repositories(client, output, &arguments),
+        RepositoryCommand::PruneExports(arguments) => prune::prune_exports(Some(client), output, &arguments),
     }
 }
 

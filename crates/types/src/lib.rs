@@ -11,7 +11,9 @@ pub use encoding::added_field;
 pub use gix_hash::ObjectId;
 pub use group::{Epoch, Group, GroupId, NodeId, QUORUM_SIZE, SEAT_COUNT, Seat};
 pub use ref_name::{InvalidRefName, MAX_REF_NAME_DEPTH, MAX_REF_NAME_LENGTH, RefName, iterate_ancestors};
-pub use repository::{InvalidRepositoryName, ObjectFormat, RepositoryId, RepositoryKey, RepositoryName};
+pub use repository::{
+    InvalidRepositoryName, ObjectFormat, RepositoryId, RepositoryKey, RepositoryName, TransferState,
+};
 
 use serde::{Deserialize, Serialize};
 

@@ -36,6 +36,16 @@ impl ObjectFormat {
     }
 }
 
+/// Marks a repository whose import or restore is unfinished. Needs cluster version 7.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TransferState {
+    /// The refs may be incomplete.
+    Importing,
+    /// The refs may be incomplete, and the repository does not have its `max_stored_size` yet.
+    Restoring,
+}
+
 /// A case-sensitive name of the form `owner/name`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RepositoryName(Arc<str>);

@@ -39,6 +39,8 @@ pub struct ClusterStatus {
     pub awaited_nodes: Vec<String>,
     pub nodes: Vec<NodeStatus>,
     pub dedicated_groups: Vec<DedicatedGroup>,
+    /// The cluster time, in seconds since the Unix epoch.
+    pub unix_time: u64,
 }
 
 #[derive(Debug, Serialize)]
@@ -159,6 +161,11 @@ impl MembershipDriver {
             awaited_nodes: self.context.list_awaited_nodes(),
             nodes,
             dedicated_groups: dedicated_groups.collect(),
+            unix_time: self
+                .context
+                .estimate_cluster_time()
+                .duration_since(std::time::UNIX_EPOCH)
+                .map_or(0, |time| time.as_secs()),
         })
     }
 

@@ -12,6 +12,7 @@ mod reads;
 pub(crate) mod receipt_archive;
 mod receipts;
 mod snapshot;
+mod transfer;
 mod unshallowed_commits;
 mod update;
 

@@ -10,7 +10,7 @@ use refquorum_cluster::{
     Repository, RepositorySettings,
 };
 use refquorum_types::encoding::{decode_value, encode_value};
-use refquorum_types::{ObjectFormat, RefName, RepositoryId, RepositoryKey, RepositoryName};
+use refquorum_types::{ObjectFormat, RefName, RepositoryId, RepositoryKey, RepositoryName, TransferState};
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
@@ -32,6 +32,9 @@ struct CreateRepositoryRequest {
     /// `sha1`, the default, or `sha256`.
     #[schema(value_type = Option<String>)]
     object_format: Option<ObjectFormat>,
+    /// `importing` or `restoring` marks the repository as incomplete, so that it is not exported.
+    #[schema(value_type = Option<String>)]
+    transfer_state: Option<TransferState>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -48,11 +51,14 @@ struct SettingsDescription {
     summary: RepositorySummary,
     /// In bytes, or null without a limit.
     max_stored_size: Option<u64>,
+    /// `importing` or `restoring` while that is unfinished, and otherwise null.
+    #[schema(value_type = Option<String>)]
+    transfer_state: Option<TransferState>,
 }
 
 impl SettingsDescription {
-    fn new(summary: RepositorySummary, MutableSettings { max_stored_size, .. }: MutableSettings) -> Self {
-        Self { summary, max_stored_size }
+    fn new(summary: RepositorySummary, settings: MutableSettings) -> Self {
+        Self { summary, max_stored_size: settings.max_stored_size, transfer_state: settings.transfer_state }
     }
 }
 
@@ -64,6 +70,8 @@ struct RepositoryDescription {
     settings: SettingsDescription,
     /// An opaque value that changes with the settings, the name or a deletion, and never repeats.
     settings_version: String,
+    /// An opaque value that changes with every erasure.
+    erasure_version: String,
     /// The compressed size of the objects in the answering replica, including the unreachable ones.
     stored_bytes: u64,
     /// The sorted names of the nodes that hold the repository.
@@ -96,7 +104,11 @@ pub(crate) async fn create_repository(call: &Call<'_>, name: &str) -> Result<Res
         object_format: request.object_format.unwrap_or_default(),
     };
     let summary = build_summary(&name, &settings.default_branch, settings.object_format);
-    call.server.cluster.repositories.create_repository(&name, settings).await?;
+    call.server
+        .cluster
+        .repositories
+        .create_repository_in_state(&name, settings, request.transfer_state)
+        .await?;
     Ok(build_json_response(StatusCode::CREATED, &summary))
 }
 
@@ -105,13 +117,15 @@ pub(crate) async fn create_repository(call: &Call<'_>, name: &str) -> Result<Res
     (status = 200, description = "The repository", body = RepositoryDescription),
 ))]
 pub(crate) async fn describe_repository(repository: &Repository) -> Result<Response> {
-    let (settings, settings_version) = repository.get_versioned_settings(&repository.read_refs([]).await?)?;
+    let (snapshot, erasure_version) = repository.read_root_and_erasure_version().await?;
+    let (settings, settings_version) = repository.get_versioned_settings(&snapshot)?;
     let summary =
         build_summary(repository.get_name(), repository.get_default_branch(), repository.get_object_format());
     let description = RepositoryDescription {
         id: format_repository_id(repository.get_id()),
         settings: SettingsDescription::new(summary, settings),
         settings_version,
+        erasure_version,
         stored_bytes: repository.read_stored_bytes().await?,
         replicas: repository.list_replica_names(),
     };
@@ -130,6 +144,10 @@ struct UpdateRepositoryRequest {
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(nullable = false)]
     default_branch: Option<String>,
+    /// `importing` or `restoring`, or null to declare the repository complete.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[schema(value_type = Option<String>)]
+    transfer_state: Option<Option<TransferState>>,
     /// The request gets 409 `stale_settings` unless this is the repository's `settings_version`.
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(nullable = false)]
@@ -154,6 +172,7 @@ pub(crate) async fn update_repository(call: &Call<'_>, name: &str) -> Result<Res
     let edit_settings = |settings: &mut MutableSettings| {
         settings.default_branch = default_branch.clone().or(settings.default_branch.take());
         settings.max_stored_size = request.max_stored_size.unwrap_or(settings.max_stored_size);
+        settings.transfer_state = request.transfer_state.unwrap_or(settings.transfer_state);
     };
     let (repositories, old_version) =
         (&call.server.cluster.repositories, request.old_settings_version.as_deref());

@@ -19,7 +19,9 @@ use std::sync::Arc;
 use quick_cache::sync::Cache;
 use rand::RngExt;
 use refquorum_replication::Value;
-use refquorum_types::{Epoch, GroupId, ObjectFormat, RefName, RepositoryId, RepositoryKey, RepositoryName};
+use refquorum_types::{
+    Epoch, GroupId, ObjectFormat, RefName, RepositoryId, RepositoryKey, RepositoryName, TransferState,
+};
 
 pub use self::deletion::PurgeScope;
 pub use self::records::MutableSettings;
@@ -85,14 +87,14 @@ impl Repository {
     /// Returns the settings in `snapshot`, and their `expected_version` for [`Repositories::update_settings`].
     pub fn get_versioned_settings(&self, snapshot: &RefSnapshot) -> Result<(MutableSettings, String)> {
         let root = Root::decode_register(snapshot.0.get_value(ROOT_NAME.as_str()))?;
-        Ok((root.get_settings(), format_settings_version(&self.entry.repository, &root)))
+        Ok((root.get_settings(&self.entry), format_settings_version(&self.entry.repository, &root)))
     }
 
     /// Returns the settings of the local replica, which are at least as new as its last read.
     pub fn get_settings(&self) -> MutableSettings {
         let root = Root::decode_register(self.handle.get_registers().get_value(ROOT_NAME.as_str()));
         // A root that cannot be decoded validates no entry, so the request fails at its read or update.
-        root.map(|root| root.get_settings()).unwrap_or_default()
+        root.map(|root| root.get_settings(&self.entry)).unwrap_or_default()
     }
 
     /// Returns what binds a token to this repository until its next rename or deletion.
@@ -209,6 +211,16 @@ impl Repositories {
         name: &RepositoryName,
         settings: RepositorySettings,
     ) -> Result<()> {
+        self.create_repository_in_state(name, settings, None).await
+    }
+
+    pub async fn create_repository_in_state(
+        self: &Arc<Self>,
+        name: &RepositoryName,
+        settings: RepositorySettings,
+        initial_transfer_state: Option<TransferState>,
+    ) -> Result<()> {
+        self.check_transfer_state(initial_transfer_state)?;
         self.context.check_load()?;
         let key = RepositoryKey::Git {
             object_format: settings.object_format,
@@ -224,6 +236,7 @@ impl Repositories {
             undelete_nonce: 0,
             rename_count: 0,
             has_only_valid_objects: true,
+            initial_transfer_state,
         };
         let (recovery_epoch, mut expected) = (self.context.membership.get_recovery_epoch(), None);
         for _ in 0..MAX_ATTEMPT_COUNT {
@@ -299,8 +312,9 @@ impl Repositories {
             }
             let mut record = resolution.build_record();
             edit_settings(&mut record.settings);
+            self.check_transfer_state(record.settings.transfer_state)?;
             let settings = (RepositorySettings::from_record(&record), record.settings.clone());
-            if record.settings == resolution.root.value.get_settings()
+            if record.settings == resolution.root.value.get_settings(&resolution.entry)
                 || self.swap_record(&resolution.root, record).await?
             {
                 return Ok(Some(settings));

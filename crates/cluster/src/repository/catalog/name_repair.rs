@@ -66,6 +66,7 @@ pub(super) fn build_substitute_record(repository: &RepositoryId, name: Repositor
         undelete_nonce: 0,
         rename_count: 0,
         has_only_valid_objects: false,
+        initial_transfer_state: None,
     };
     RootRecord { entry, state: RepositoryState::Live, settings: MutableSettings::default() }
 }

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use refquorum_replication::Value;
 use refquorum_storage::Storage;
-use refquorum_types::{RefName, RepositoryId, RepositoryKey, RepositoryName};
+use refquorum_types::{RefName, RepositoryId, RepositoryKey, RepositoryName, TransferState};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::decode_value;
@@ -23,6 +23,8 @@ pub struct MutableSettings {
     /// Overrides the default branch of the creation, which is in the catalog entry.
     #[serde(with = "refquorum_types::added_field")]
     pub default_branch: Option<RefName>,
+    #[serde(with = "refquorum_types::added_field")]
+    pub transfer_state: Option<TransferState>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,6 +48,9 @@ pub(crate) struct CatalogEntry {
     /// False if version 0.1.0, whose validation had fewer rules, may have created the repository.
     #[serde(with = "refquorum_types::added_field")]
     pub has_only_valid_objects: bool,
+    /// Applies until the root has a record, because a creation writes only the entry.
+    #[serde(with = "refquorum_types::added_field")]
+    pub(super) initial_transfer_state: Option<TransferState>,
 }
 
 /// The value of the root register. It is absent until the first rename, deletion or change of the settings.
@@ -113,8 +118,11 @@ impl Root {
             || self.get_record().is_some_and(|record| record.state == RepositoryState::Purged)
     }
 
-    pub fn get_settings(&self) -> MutableSettings {
-        self.get_record().map(|record| record.settings.clone()).unwrap_or_default()
+    pub fn get_settings(&self, entry: &CatalogEntry) -> MutableSettings {
+        match self.get_record() {
+            Some(record) => record.settings.clone(),
+            None => MutableSettings { transfer_state: entry.initial_transfer_state, ..Default::default() },
+        }
     }
 
     /// Every change of the settings draws a new random nonce.
@@ -144,7 +152,7 @@ pub(crate) fn is_deletion_marker(name: &RefName, value: Option<&Value>) -> bool 
 
 /// Returns the default branch in the value of a root, which has one only if it was changed after the creation.
 pub(crate) fn find_changed_default_branch(root: Option<&Value>) -> Option<RefName> {
-    Root::decode_register(root).ok()?.get_settings().default_branch
+    Root::decode_register(root).ok()?.get_record()?.settings.default_branch.clone()
 }
 
 /// Returns the name of a repository by this node's stored state, which may be outdated. It may scan a whole group.

@@ -46,7 +46,7 @@ impl Resolution {
 
     /// Returns the record that is equivalent to a valid resolution.
     pub fn build_record(&self) -> RootRecord {
-        let settings = self.root.value.get_settings();
+        let settings = self.root.value.get_settings(&self.entry);
         RootRecord { entry: self.entry.clone(), state: RepositoryState::Live, settings }
     }
 
