@@ -11,7 +11,7 @@ use indicatif::ProgressBar;
 use refquorum_types::ObjectFormat;
 
 use super::generation::FileEntry;
-use super::git::GitCommand;
+use super::git::{GitCommand, format_revisions};
 use crate::client::{RefMap, RepositorySettings};
 
 const BUNDLE_FILE: &str = "0.bundle";
@@ -40,12 +40,13 @@ pub(super) fn read_bundle_header(mut bundle: &File) -> Result<RefMap> {
     Ok(refs)
 }
 
-/// The objects that `refs` reach in `clone`, except the history of `parent_refs`.
+/// The objects that `refs` reach in `clone`, except the history of `exported_oids`.
 pub(super) struct BundleContents<'a> {
     pub clone: &'a Path,
     pub settings: &'a RepositorySettings,
     pub refs: &'a RefMap,
     pub parent_refs: &'a RefMap,
+    pub exported_oids: &'a BTreeSet<String>,
 }
 
 impl BundleContents<'_> {
@@ -60,23 +61,13 @@ impl BundleContents<'_> {
             ObjectFormat::Sha1 => "# v2 git bundle\n",
             ObjectFormat::Sha256 => "# v3 git bundle\n@object-format=sha256\n",
         });
-        let mut revisions = String::new();
-        let parent_oids: BTreeSet<_> = self.parent_refs.values().collect();
-        let lookups = GitCommand::new("cat-file", &["--batch-check=%(objectname) %(objecttype)", "--buffer"])
-            .with_repository(self.clone)
-            .with_input(parent_oids.iter().map(|oid| format!("{oid}\n")).collect())?
-            .read_text(bar)?;
-        // The clone lacks the values that no ref reaches any more.
-        for (oid, kind) in
-            lookups.lines().filter_map(|line| line.split_once(' ')).filter(|(_, kind)| *kind != "missing")
-        {
-            revisions += &format!("^{oid}\n");
-            if kind == "commit" {
-                header += &format!("-{oid} \n");
-            }
-        }
+        let new_oids = changed_refs.iter().map(|(_, oid)| oid.as_str());
+        let revisions = format_revisions(self.clone, new_oids, self.exported_oids.iter(), bar)?;
+        let command = GitCommand::new("rev-list", &["--boundary", "--stdin"]).with_repository(self.clone);
+        let commits = command.with_input(revisions.clone())?.read_text(bar)?;
+        // A boundary commit has the syntax of a prerequisite.
+        header.extend(commits.lines().filter(|line| line.starts_with('-')).map(|line| format!("{line} \n")));
         for (name, oid) in changed_refs {
-            revisions += &format!("{oid}\n");
             header += &format!("{oid} {name}\n");
             if name.strip_prefix("refs/heads/") == Some(&self.settings.default_branch) {
                 header += &format!("{oid} HEAD\n");

@@ -251,11 +251,14 @@ impl Export<'_> {
         refs: &RefMap,
         parent: Option<PreviousExport>,
     ) -> Result<u64> {
+        let exported_oids =
+            &parent.as_ref().map(|parent| parent.chain.read_exported_oids()).transpose()?.unwrap_or_default();
         let (parent, parent_refs) =
             parent.map(|parent| (parent.chain.get_last().number, parent.refs)).unzip();
         let parent_refs = &parent_refs.unwrap_or_default();
         writer.add_generation(|directory| {
-            let contents = BundleContents { clone, settings: &description.settings, refs, parent_refs };
+            let contents =
+                BundleContents { clone, settings: &description.settings, refs, parent_refs, exported_oids };
             let bundles = contents.write_bundle(directory, self.bar)?.into_iter().collect();
             let ref_changes = Some(write_ref_changes(directory, parent_refs, refs)?);
             let time = self.clocks.read_time();

@@ -1,5 +1,6 @@
 //! The files of one generation, and the chain of generations that its restore reads. See `docs/backups.md`.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Seek, Write};
 use std::path::{Path, PathBuf};
@@ -142,6 +143,19 @@ impl Generation {
         Ok(Self { number, directory, manifest })
     }
 
+    /// Returns an oid or `DELETED_VALUE` for each ref that differs from the parent.
+    fn read_ref_changes(&self) -> Result<RefMap> {
+        match (&self.manifest.ref_changes, self.manifest.bundles.first()) {
+            (Some(entry), _) => BufReader::new(entry.open_verified(&self.directory)?)
+                .lines()
+                .map(|line| parse_ref_line(&line?))
+                .collect(),
+            (None, Some(entry)) => read_bundle_header(&entry.open_verified(&self.directory)?)
+                .with_context(|| format!("invalid file {}", self.directory.join(&entry.name).display())),
+            (None, None) => Ok(RefMap::new()),
+        }
+    }
+
     fn get_size(&self) -> u64 {
         self.manifest.bundles.iter().chain(&self.manifest.ref_changes).map(|entry| entry.size).sum()
     }
@@ -162,17 +176,12 @@ impl Chain {
 
     pub fn read_refs(&self) -> Result<RefMap> {
         let mut refs = RefMap::new();
-        for Generation { directory, manifest, .. } in &self.0 {
-            if let Some(entry) = &manifest.ref_changes {
-                for line in BufReader::new(entry.open_verified(directory)?).lines() {
-                    match parse_ref_line(&line?)? {
-                        (name, value) if value == DELETED_VALUE => refs.remove(&name),
-                        (name, oid) => refs.insert(name, oid),
-                    };
-                }
-            } else if let Some(entry) = manifest.bundles.first() {
-                refs = read_bundle_header(&entry.open_verified(directory)?)
-                    .with_context(|| format!("invalid file {}", directory.join(&entry.name).display()))?;
+        for generation in &self.0 {
+            for (name, value) in generation.read_ref_changes()? {
+                match value == DELETED_VALUE {
+                    true => refs.remove(&name),
+                    false => refs.insert(name, value),
+                };
             }
         }
         let Generation { directory, manifest, .. } = self.get_last();
@@ -185,6 +194,15 @@ impl Chain {
             directory.display()
         );
         Ok(refs)
+    }
+
+    /// Returns every value that a ref has had in the chain, which has all objects that those reach.
+    pub fn read_exported_oids(&self) -> Result<BTreeSet<String>> {
+        let mut oids = BTreeSet::new();
+        for generation in &self.0 {
+            oids.extend(generation.read_ref_changes()?.into_values().filter(|value| value != DELETED_VALUE));
+        }
+        Ok(oids)
     }
 
     fn open_bundles(&self) -> impl Iterator<Item = Result<File>> {

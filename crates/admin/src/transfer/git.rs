@@ -206,6 +206,22 @@ impl GitCommand {
     }
 }
 
+/// Returns the lines that select what `new_oids` reach, except the history of those `old_oids` that `clone` has.
+pub(super) fn format_revisions<'a, 'b>(
+    clone: &Path,
+    new_oids: impl Iterator<Item = &'a str>,
+    old_oids: impl Iterator<Item = &'b String>,
+    bar: &ProgressBar,
+) -> Result<String> {
+    let lookups = GitCommand::new("cat-file", &["--batch-check=%(objectname)", "--buffer"])
+        .with_repository(clone)
+        .with_input(old_oids.map(|oid| format!("{oid}\n")).collect())?
+        .read_text(bar)?;
+    let exclusions =
+        lookups.lines().filter(|line| !line.ends_with(" missing")).map(|oid| format!("^{oid}\n"));
+    Ok(new_oids.map(|oid| format!("{oid}\n")).chain(exclusions).collect())
+}
+
 fn is_error_line(line: &str) -> bool {
     let is_progress = line.contains("% (") || line.contains(" objects: ") || line.ends_with("done.");
     let other_prefixes =

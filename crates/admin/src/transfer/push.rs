@@ -14,7 +14,7 @@ use refquorum_types::{ObjectFormat, RepositoryName};
 use ureq::SendBody;
 use ureq::http::Request;
 
-use super::git::GitCommand;
+use super::git::{GitCommand, format_revisions};
 use crate::client::{Client, RequestError};
 
 /// A push may take this long, plus one second for each `MIN_BYTES_PER_SECOND` of its pack.
@@ -89,13 +89,7 @@ impl Push<'_> {
         updates: &[RefUpdate],
         remote_oids: impl Iterator<Item = &'a String>,
     ) -> Result<String> {
-        let lookups = self
-            .create_command("cat-file", &["--batch-check=%(objectname)", "--buffer"])
-            .with_input(remote_oids.map(|oid| format!("{oid}\n")).collect())?
-            .read_text(self.bar)?;
-        let exclusions =
-            lookups.lines().filter(|line| !line.ends_with(" missing")).map(|oid| format!("^{oid}\n"));
-        Ok(updates.iter().map(|update| format!("{}\n", update.new_oid)).chain(exclusions).collect())
+        format_revisions(self.clone, updates.iter().map(|update| update.new_oid), remote_oids, self.bar)
     }
 
     /// Returns the middle one, in topological order, of the commits which `update` would send, if it would send any.
