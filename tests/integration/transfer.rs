@@ -244,3 +244,14 @@ fn shows_progress_bars_only_on_a_terminal() {
     let output = run_on_terminal(&cluster.create_admin_command("cluster wait absent --timeout 1s"));
     assert_contains(&output, "0/0 seats");
 }
+
+/// The wrapper rejects what Git before 2.38.2 rejects.
+#[test]
+fn imports_with_a_git_that_rejects_origin_for_a_mirror() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    let local = GitRepository::create_with_history(3);
+    let mut import = create_import(&cluster, "old-git/a", local.get_path());
+    wrap_git(&mut import, directory.path(), r#"case "$*" in clone*--origin*) exit 128; esac"#);
+    expect_success(&mut import);
+    local.assert_mirrored_at(&cluster.open_remote("old-git/a").get_url(EAST_1));
+}
