@@ -232,6 +232,28 @@ fn pruning_deletes_whole_chains_and_keeps_the_newest_generation_of_a_deleted_rep
 }
 
 #[test]
+fn restore_fails_a_repository_whose_generation_at_that_time_was_pruned() {
+    let cluster = TestCluster::get_shared();
+    for is_legacy in [false, true] {
+        let (backup, names) = (Backup::new(&cluster), [(); 2].map(|()| cluster.create_remote().name.clone()));
+        backup.push_commit(10);
+        match is_legacy {
+            true => backup.write_legacy_export("bundle"),
+            false => drop(backup.run_command("export . NAME")),
+        }
+        backup.run_command(&format!("export . {}", names[0]));
+        let line = format!("restore . --overwrite --at {}", format_current_time());
+        backup.restore_refs("");
+        backup.run_command(&format!("export . NAME {}", names[1]));
+        assert_contains(&backup.run_command(&line), "absent");
+        backup.run_command("prune-exports . --keep 0s");
+        let output = expect_failure(&mut backup.create_command(&line));
+        assert_contains(&output, "the earlier ones were deleted");
+        assert_contains(&output, "3 total, 1 absent, 1 unchanged, 1 failed");
+    }
+}
+
+#[test]
 fn pruning_that_is_killed_at_any_sync_leaves_only_complete_generations() {
     let cluster = TestCluster::get_shared();
     for sync_number in 1.. {

@@ -272,6 +272,7 @@ impl Export<'_> {
                 completed_at: time.latest,
                 earliest_completed_at: time.earliest,
                 parent,
+                has_predecessor: !writer.store.list_numbers()?.is_empty(),
                 ref_changes,
                 all_refs_xxh3_128: Some(compute_refs_checksum(refs)),
                 bundles,

@@ -92,6 +92,8 @@ pub(super) struct Manifest {
     pub earliest_completed_at: SystemTime,
     /// The number of the generation that this one extends. `None` starts a chain.
     pub parent: Option<u64>,
+    /// Whether the name had an earlier generation, in any chain, when this one was added.
+    pub has_predecessor: bool,
     /// `None` for an export of a release up to 0.6.0, whose bundle has all refs in its header.
     pub ref_changes: Option<FileEntry>,
     /// The checksum of the refs after all changes of the chain. It detects a wrong parent.

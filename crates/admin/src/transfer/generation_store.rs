@@ -203,7 +203,7 @@ impl<'a> GenerationStore<'a> {
 
 /// The exclusive right to change a [`GenerationStore`].
 pub(super) struct StoreWriter<'a> {
-    store: &'a GenerationStore<'a>,
+    pub store: &'a GenerationStore<'a>,
     /// Holds a generation that is being written or deleted.
     staging_directory: PathBuf,
     _lock: ItemLock<'a>,

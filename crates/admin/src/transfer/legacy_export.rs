@@ -81,6 +81,7 @@ impl<'a> LegacyExport<'a> {
             completed_at,
             earliest_completed_at: completed_at,
             parent: None,
+            has_predecessor: number > 0,
             ref_changes: None,
             all_refs_xxh3_128: None,
             bundles: has_bundle.then_some(bundle).into_iter().collect(),

@@ -34,9 +34,11 @@ pub struct RestoreArguments {
 }
 
 impl RestoreArguments {
-    /// An unreadable generation is an error, because an older one would silently lack updates.
+    /// An unreadable generation is an error, because an older one would silently lack updates. So is a `time`
+    /// that a pruned generation may have covered, because the restore would silently lack the repository.
     fn select_generation(&self, store: &GenerationStore) -> Result<Option<u64>> {
-        for number in store.list_numbers()?.into_iter().rev() {
+        let numbers = store.list_numbers()?;
+        for &number in numbers.iter().rev() {
             let is_selected = match self.time {
                 Some(time) => store.read_generation(number)?.manifest.completed_at <= time,
                 None => self.generation_number.is_none_or(|expected| number == expected),
@@ -44,6 +46,14 @@ impl RestoreArguments {
             if is_selected {
                 return Ok(Some(number));
             }
+        }
+        if let (Some(_), Some(&number)) = (self.time, numbers.first()) {
+            let manifest = store.read_generation(number)?.manifest;
+            ensure!(
+                !manifest.has_predecessor,
+                "--at precedes generation {number} with completed_at={}, and the earlier ones were deleted",
+                humantime::format_rfc3339_nanos(manifest.completed_at)
+            );
         }
         Ok(None)
     }
