@@ -309,6 +309,22 @@ fn export_and_pruning_after_an_erasure_remove_the_secret() {
 }
 
 #[test]
+fn export_and_pruning_remove_the_second_bundle_of_an_interrupted_export_of_release_0_6() {
+    let cluster = TestCluster::get_shared();
+    for (valid_extension, other_extension) in [("bundle", "bundle.new"), ("bundle.new", "bundle")] {
+        let backup = Backup::new(&cluster);
+        let expected = backup.push_commit(10);
+        backup.write_legacy_export(valid_extension);
+        fs::write(backup.get_legacy_path(other_extension), "secret").unwrap();
+        backup.run_command("export . NAME");
+        backup.run_command("prune-exports . --keep 0s --repository NAME");
+        let has_secret = backup.read_files().values().any(|content| content == b"secret");
+        assert!(!has_secret, "other_extension={other_extension}");
+        assert_eq!(backup.restore_refs(""), expected);
+    }
+}
+
+#[test]
 fn wrong_local_clock_expires_no_generation() {
     let cluster = TestCluster::get_shared();
     let backup = Backup::new(&cluster);
@@ -391,9 +407,9 @@ fn interrupted_export_of_release_0_6_after_a_downgrade_is_the_newest_generation(
     let second_refs = backup.push_commit(10);
     backup.write_legacy_export("bundle.new");
     assert_contains(&backup.run_command("restore ."), "unchanged   1 refs, generation 2");
-    assert_contains(&backup.run_command("export . NAME"), "unchanged");
+    assert_contains(&backup.run_command("export . NAME"), "generation 3");
     assert!(!backup.get_legacy_path("bundle").exists());
-    assert_eq!(backup.restore_refs(""), second_refs);
+    assert_eq!(backup.restore_refs("--generation 2"), second_refs);
     assert_eq!(backup.restore_refs("--generation 1"), first_refs);
 }
 

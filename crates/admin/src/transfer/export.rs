@@ -130,6 +130,7 @@ impl PreviousExport {
             && manifest.settings == description.settings
             && manifest.max_stored_size == description.max_stored_size
             && self.refs == *refs
+            && !self.chain.get_last().has_unlisted_bundle
             // A generation without a parent has only what its refs reach.
             && (manifest.parent.is_none() || self.has_erasure_version(description))
     }

@@ -129,6 +129,8 @@ pub(super) struct Generation {
     pub number: u64,
     pub directory: PathBuf,
     pub manifest: Manifest,
+    /// An interrupted export of a release up to 0.6.0 leaves the bundle of another state, with unknown objects.
+    pub has_unlisted_bundle: bool,
 }
 
 impl Generation {
@@ -142,7 +144,7 @@ impl Generation {
             "{} has format_version={version}, expected {FORMAT_VERSION}",
             path.display()
         );
-        Ok(Self { number, directory, manifest })
+        Ok(Self { number, directory, manifest, has_unlisted_bundle: false })
     }
 
     /// Returns an oid or `DELETED_VALUE` for each ref that differs from the parent.

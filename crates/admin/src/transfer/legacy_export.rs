@@ -86,7 +86,10 @@ impl<'a> LegacyExport<'a> {
             all_refs_xxh3_128: None,
             bundles: has_bundle.then_some(bundle).into_iter().collect(),
         };
-        Ok(Generation { number, directory: self.directory.into(), manifest })
+        let bundle_count =
+            usize::from(self.has_bundle()?) + usize::from(self.get_path("bundle.new").try_exists()?);
+        let has_unlisted_bundle = bundle_count > manifest.bundles.len();
+        Ok(Generation { number, directory: self.directory.into(), manifest, has_unlisted_bundle })
     }
 
     /// Gives `target` the same files, even if they are damaged. Some backup file systems have no hard links.
