@@ -36,17 +36,23 @@ fn parse_number(generation: &Path) -> u64 {
     generation.file_name().unwrap().to_str().unwrap().parse().unwrap()
 }
 
-/// Runs the commands of `docs/backups.md`, and returns the restored refs.
-pub fn restore_with_stock_git(generation: &Path) -> RefMap {
+/// Creates a shell for the commands of `docs/backups.md`. `last` has the leading zeros of the directory name.
+fn create_stock_restore(generation: &Path, restored: &GitRepository) -> Command {
     let (_, section) =
         include_str!("../../docs/backups.md").split_once("### Restore with stock Git").unwrap();
     let script = section.split("```").nth(1).unwrap().strip_prefix("sh").unwrap();
-    let (restored, manifest) = (GitRepository::create_uninitialized(), read_manifest(generation));
+    let manifest = read_manifest(generation);
     let mut command = Command::new("sh");
-    command.args(["-ec", script]).current_dir(generation.parent().unwrap());
+    command.args(["-c", script]).current_dir(generation.parent().unwrap());
     command.envs(["object_format", "default_branch"].map(|field| (field, manifest[field].as_str().unwrap())));
-    command.env("last", parse_number(generation).to_string()).env("GIT_DIR", restored.get_path());
-    expect_success(command.env("GIT_CONFIG_GLOBAL", "/dev/null"));
+    command.env("last", generation.file_name().unwrap()).env("GIT_DIR", restored.get_path());
+    command.env("GIT_CONFIG_GLOBAL", "/dev/null");
+    command
+}
+
+pub fn restore_with_stock_git(generation: &Path) -> RefMap {
+    let restored = GitRepository::create_uninitialized();
+    expect_success(&mut create_stock_restore(generation, &restored));
     restored.check_objects();
     restored.list_refs()
 }
@@ -191,6 +197,24 @@ fn restores_every_incremental_generation_by_time_and_with_stock_git() {
             assert_contains(&expect_failure(&mut restore), "no generation was complete");
         }
     }
+}
+
+/// A shell parses `00000010` as 8.
+#[test]
+fn stock_git_restores_only_the_chain_of_generation_10_and_fails_without_one_of_its_files() {
+    let cluster = TestCluster::get_shared();
+    let backup = Backup::new(&cluster);
+    backup.export_commit(10);
+    backup.local.run_git(&["branch", "deleted"]);
+    (2..=8).for_each(|_| _ = backup.export_commit(10));
+    backup.restore_refs("");
+    backup.local.run_git(&["branch", "--delete", "deleted"]);
+    let [_, expected] = [10, 10].map(|file_size| backup.export_commit(file_size));
+    let generations = backup.list_generations();
+    assert_eq!(restore_with_stock_git(&generations[9]), expected);
+    fs::remove_file(generations[8].join("refs")).unwrap();
+    let restored = GitRepository::create_uninitialized();
+    assert_contains(&expect_failure(&mut create_stock_restore(&generations[9], &restored)), "00000009/refs");
 }
 
 /// A recovery that loses updates moves refs back in the same way.
