@@ -154,4 +154,10 @@ fn import_reports_what_it_omits() {
         "the content of 1 Git LFS pointers",
     ]);
     assert_eq!(list_omissions("lfs"), expected);
+
+    let (mut import, directory) =
+        (create_import(&cluster, "omitted/resumed", local.get_path()), create_directory());
+    wrap_git(&mut import, directory.path(), r#"[ "$1 $2" = "rev-list --objects" ] && exit 1"#);
+    assert_contains(&expect_failure(&mut import), "Git LFS pointers");
+    assert_eq!(list_omissions("resumed"), expected);
 }

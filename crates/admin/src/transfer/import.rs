@@ -100,13 +100,11 @@ impl Import<'_> {
         };
         self.check_ref_names(&listing)?;
         let settings = self.read_settings(clone, default_branch, &listing.refs)?;
-        let outcome = self.import_clone(clone, &settings, &listing.refs)?;
         let mut omissions = describe_ref_omissions(&listing, &head, &settings.default_branch);
+        // The search precedes the upload, because a repeated run does not clone a complete repository.
         let lfs_omission = describe_lfs_omission(clone, &listing.refs, self.bar);
-        omissions.extend(
-            lfs_omission.context("the refs are imported, but the search for Git LFS pointers failed")?,
-        );
-        Ok(outcome.with_omissions(omissions))
+        omissions.extend(lfs_omission.context("cannot search for Git LFS pointers")?);
+        Ok(self.import_clone(clone, &settings, &listing.refs)?.with_omissions(omissions))
     }
 
     /// Returns whether the repository is complete, and has `refs`, `recorded_limit` and the expected settings.
