@@ -108,6 +108,38 @@ fn restores_and_then_keeps_an_export_of_the_previous_release() {
     assert_eq!(restore_with_options(&cluster, &directory, name, &["--generation=0"]), local.list_refs());
 }
 
+/// Each step of an export ends with a sync, so the kills leave every intermediate state.
+#[test]
+fn export_that_is_killed_at_any_sync_leaves_the_old_or_the_new_repository() {
+    let (cluster, name) = (TestCluster::get_shared(), "killed/a");
+    let mut old_refs = create_distinct_repository(&cluster, name);
+    for sync_number in 1.. {
+        let directory = create_directory();
+        let create_export = || create_repo_command(&cluster, &directory, "export . killed");
+        expect_success(&mut create_export());
+        cluster.run_admin("repo delete killed/a");
+        cluster.run_admin("repo create killed/a --default-branch trunk");
+        let local = GitRepository::create_empty();
+        local.commit_file("file", generate_random_bytes(100));
+        local.run_git(&["push", &cluster.open_remote(name).get_url(EAST_1), "main:trunk"]);
+        let new_refs = cluster.open_remote(name).list_refs(EAST_1);
+
+        let mut export = create_export();
+        wrap_git(&mut export, directory.path(), "unset LD_PRELOAD");
+        let _library = preload_faults(&mut export, sync_number);
+        let is_complete = export.output().unwrap().status.success();
+        let actual = restore_refs(&cluster, &directory, name);
+        assert!(actual == new_refs || (!is_complete && actual == old_refs), "sync_number={sync_number}");
+        assert_settings(&cluster, name, [if actual == new_refs { "trunk" } else { "main" }, "sha1"]);
+        if is_complete {
+            assert!(sync_number > 3, "sync_number={sync_number}");
+            break;
+        }
+        cluster.run_admin("repo delete killed/a");
+        old_refs = create_distinct_repository(&cluster, name);
+    }
+}
+
 #[test]
 fn does_not_mix_two_names_on_a_file_system_that_ignores_letter_case() {
     let (cluster, directory) = (TestCluster::get_shared(), create_directory());
@@ -856,4 +888,17 @@ fn restore_does_not_mix_its_generation_with_one_that_an_export_adds() {
     assert_settings(&cluster, name, ["main", "sha1"]);
     assert_eq!(restore_refs(&cluster, &directory, name), expected);
     assert_settings(&cluster, name, ["trunk", "sha1"]);
+}
+
+#[test]
+fn restore_fails_without_a_change_if_its_generation_is_deleted() {
+    let (cluster, directory, name) = (TestCluster::get_shared(), create_directory(), "removed-generation/a");
+    create_distinct_repository(&cluster, name);
+    expect_success(&mut create_repo_command(&cluster, &directory, &format!("export . {name}")));
+    cluster.run_admin(&format!("repo delete {name}"));
+    let mut restore = create_repo_command(&cluster, &directory, "restore .");
+    let hook = format!(r#"[ "$1" = init ] && rm -r "$directory/{name}@generations/00000001""#);
+    wrap_git(&mut restore, directory.path(), &hook);
+    assert_contains(&expect_failure(&mut restore), "00000001/0.bundle");
+    cluster.open_remote(name).send_get(EAST_1, "").expect_status(404);
 }
