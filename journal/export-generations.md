@@ -35,6 +35,13 @@ newest generation is safe, but never prunes an idle repository, so it is only th
   value of the chain that the clone has. If a forced update leaves none reachable, the increment still has the whole history.
 - The first bundles listed every excluded commit as a prerequisite, which is 43 bytes per branch in each generation. They now list the boundary.
 
+An independent review (a model) found three more:
+
+- A name without a generation at `--at` seemed not to have existed then. A pruning produces the same state, and the restore exited with 0 without that repository. The lowest number cannot
+  reveal a pruned generation 0, so the manifest has `has_predecessor`.
+- A generation without a parent seemed to have only reachable objects. An interrupted export of 0.6.0 leaves two bundles, and the erasure procedure kept the unlisted one in an `unchanged` generation 0.
+- The commands for stock Git were tested with `sh -e` and unpadded numbers. With `last=00000010`, the shell searched from generation 8 and restored a deleted branch. A missing generation gave an empty repository and exit status 0.
+
 ## Cost
 
 This project's history (948 commits, 16 MB), a local five-node cluster, and a busy 32-core machine. The commands of 0.6.0 (release build) and of this change (optimized debug build) ran alternately against one cluster.
