@@ -3,7 +3,7 @@
 ## Problem
 
 A restore marked its repository with a reserved default branch or size limit. The limit can be used only if the restore knows which one follows, so imports and
-[some restores](b248-unmarked-restore.md) were unmarked, and an export stored their partial state.
+[some restores](bugs/b248-unmarked-restore.md) were unmarked, and an export stored their partial state.
 
 ## Decision
 
