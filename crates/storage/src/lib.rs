@@ -31,13 +31,15 @@ pub use batch::{MAX_KEY_LENGTH, StateBatch};
 pub use error::{Corruption, InsertError, OpenError};
 pub use objects::roots::{RootSource, RootVisitor};
 pub use objects::{
-    InstalledPacks, MAX_LOGGED_PACK_BYTES, ObjectStore, OfferedPack, Pin, ReceivedPack, get_stored_size,
+    InstalledPacks, MAX_LOGGED_PACK_BYTES, ObjectStore, OfferedPack, Pin, ReceivedPack, Verification,
+    get_stored_size,
 };
 pub use options::{CorruptionCallback, FatalErrorCallback, PackingOptions, StorageOptions};
 pub use pacing::Pacer;
 pub use priority::{ThreadPriority, set_thread_priority};
 pub use queries::{Change, DueCollection, KeyValue, ObjectUsage};
 pub use scheduler::{BlockingLock, VirtualScheduler, set_virtual_scheduler, sleep_thread};
+pub use scrub::ScrubRate;
 pub use space::{DiskSpace, SpaceUse};
 pub use spinning_lock::SpinningMutex;
 pub use storage::{Statistics, Storage};
