@@ -31,6 +31,9 @@ enum DevCommand {
         /// Start it as after a reboot of its machine: without its volatile witness
         #[arg(long)]
         reboot: bool,
+        /// Start it from this executable, also at its later starts in this run [default: that of its last start]
+        #[arg(long, value_name = "PATH", value_parser = parse_executable)]
+        binary: Option<PathBuf>,
     },
     /// Send SIGSTOP to a node
     Pause { node: String },
@@ -79,6 +82,9 @@ pub(crate) struct UpArguments {
     /// Set a key in every node's configuration, such as limits.max_pack_size=1GiB
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub settings: Vec<Setting>,
+    /// Start the nodes from this executable in this run, such as the last release [default: this executable]
+    #[arg(long, value_name = "PATH", value_parser = parse_executable)]
+    pub binary: Option<PathBuf>,
     /// Processes that share the delay proxy in this run [default: as many as the descriptor limit requires]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..))]
     pub proxy_processes: Option<u8>,
@@ -95,14 +101,19 @@ fn parse_round_trip(text: &str) -> Result<Duration> {
     Ok(round_trip)
 }
 
-/// Runs a `dev` command. `dev up` starts the nodes from the current executable.
+/// Returns an absolute path, because `dev up` may have another working directory.
+fn parse_executable(text: &str) -> Result<PathBuf> {
+    anyhow::ensure!(std::fs::metadata(text)?.is_file(), "expected an executable file");
+    Ok(std::path::absolute(text)?)
+}
+
+/// Runs a `dev` command.
 pub fn run_dev(arguments: DevArguments) -> Result<()> {
     let cluster = DevCluster::new(&arguments.directory);
     match arguments.command {
         DevCommand::Up(up_arguments) => crate::up::run_cluster(&arguments.directory, &up_arguments),
         DevCommand::Kill { node } => cluster.kill_node(&node),
-        DevCommand::Start { node, reboot: false } => cluster.start_node(&node),
-        DevCommand::Start { node, reboot: true } => cluster.reboot_node(&node),
+        DevCommand::Start { node, reboot, binary } => cluster.request_start(&node, reboot, binary),
         DevCommand::Pause { node } => cluster.pause_node(&node),
         DevCommand::Resume { node } => cluster.resume_node(&node),
         DevCommand::Partition { nodes, except } => {

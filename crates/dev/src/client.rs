@@ -42,12 +42,26 @@ impl DevCluster {
 
     /// Does nothing if the node is running, and does not wait for `/readyz`.
     pub fn start_node(&self, node_name: &str) -> Result<()> {
-        self.execute_request(&Request::Start { node_name: node_name.into(), is_reboot: false })
+        self.request_start(node_name, false, None)
+    }
+
+    /// Starts a stopped node from the absolute path `executable`, as do its later starts. Fails if the node is running.
+    pub fn start_node_from(&self, node_name: &str, executable: &Path) -> Result<()> {
+        self.request_start(node_name, false, Some(executable.into()))
     }
 
     /// Starts a stopped node without its volatile witness. Fails if the node is running.
     pub fn reboot_node(&self, node_name: &str) -> Result<()> {
-        self.execute_request(&Request::Start { node_name: node_name.into(), is_reboot: true })
+        self.request_start(node_name, true, None)
+    }
+
+    pub(crate) fn request_start(
+        &self,
+        node_name: &str,
+        is_reboot: bool,
+        executable: Option<PathBuf>,
+    ) -> Result<()> {
+        self.execute_request(&Request::Start { node_name: node_name.into(), is_reboot, executable })
     }
 
     pub fn pause_node(&self, node_name: &str) -> Result<()> {

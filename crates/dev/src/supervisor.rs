@@ -32,7 +32,9 @@ struct NodeProcess {
 /// Nodes receive SIGKILL when the thread that started them exits, so use this from the main thread only.
 pub(crate) struct Supervisor {
     layout: Layout,
+    /// The executable of the nodes that are not in `node_executables`.
     executable: PathBuf,
+    node_executables: HashMap<String, PathBuf>,
     lock_file: File,
     state: ClusterState,
     ports: PortReservations,
@@ -53,12 +55,17 @@ impl Supervisor {
         proxy_process_count: usize,
         cores_per_node: Option<NonZeroUsize>,
     ) -> Result<Self> {
-        let mut proxy =
-            ShardedProxy::start_shards(&executable, proxy_process_count, state.near_rtt, state.far_rtt)?;
+        let mut proxy = ShardedProxy::start_shards(
+            &std::env::current_exe()?,
+            proxy_process_count,
+            state.near_rtt,
+            state.far_rtt,
+        )?;
         state.nodes.iter().try_for_each(|node| add_proxy_listener(&mut proxy, node))?;
         Ok(Self {
             layout,
             executable,
+            node_executables: HashMap::new(),
             lock_file,
             state,
             ports,
@@ -110,31 +117,42 @@ impl Supervisor {
     }
 
     pub fn start_node(&mut self, node_name: &str) -> Result<()> {
-        self.state.get_node(node_name)?;
         if self.processes.contains_key(node_name) {
             return Ok(());
         }
+        let executable = self.node_executables.get(node_name).unwrap_or(&self.executable);
+        self.start_node_from(node_name, executable.clone())
+    }
+
+    fn check_stopped(&self, node_name: &str, option: &str) -> Result<()> {
+        self.state.get_node(node_name)?;
+        ensure!(
+            !self.processes.contains_key(node_name),
+            "{node_name} is running: stop it with `dev kill {node_name}` before {option}"
+        );
+        Ok(())
+    }
+
+    fn start_node_from(&mut self, node_name: &str, executable: PathBuf) -> Result<()> {
+        self.check_stopped(node_name, "--binary")?;
         fs::create_dir_all(self.layout.get_data_directory(node_name))?;
         fs::create_dir_all(self.layout.get_runtime_directory(node_name)?)?;
         let log_file = File::options().create(true).append(true).open(self.layout.get_log_file(node_name))?;
-        let mut command = Command::new(&self.executable);
+        let mut command = Command::new(&executable);
         command.args(["node", "--config"]).arg(self.layout.get_config_file(node_name));
         // Through its standard input, an empty file, the node holds the directory's lock until it exits.
         command.stdin(self.lock_file.try_clone()?).stdout(log_file.try_clone()?).stderr(log_file);
         let index = self.state.nodes.iter().take_while(|node| node.name != node_name).count();
         let core_count = self.cores_per_node.map_or(usize::MAX, usize::from);
         let child = run_on_cores(index, core_count, || spawn_dependent_process(&mut command, Signal::KILL))
-            .with_context(|| format!("cannot run {}", self.executable.display()))?;
+            .with_context(|| format!("cannot run {}", executable.display()))?;
+        self.node_executables.insert(node_name.into(), executable);
         self.processes.insert(node_name.into(), NodeProcess { child, is_exit_requested: false });
         self.update_description()
     }
 
     fn remove_runtime_directory(&self, node_name: &str) -> Result<()> {
-        self.state.get_node(node_name)?;
-        ensure!(
-            !self.processes.contains_key(node_name),
-            "{node_name} is running: stop it with `dev kill {node_name}` before --reboot"
-        );
+        self.check_stopped(node_name, "--reboot")?;
         let directory = self.layout.get_runtime_directory(node_name)?;
         setup::ignore_not_found(fs::remove_dir_all(&directory))
             .with_context(|| format!("cannot remove {}", directory.display()))
@@ -236,7 +254,7 @@ pub(crate) async fn execute_request(
             wait_until(supervisor, |supervisor| Ok(pid.is_none() || supervisor.get_pid(&node_name) != pid))
                 .await?;
         }
-        Request::Start { node_name, is_reboot } => {
+        Request::Start { node_name, is_reboot, executable } => {
             let is_exiting = |supervisor: &Supervisor| {
                 supervisor.processes.get(&node_name).is_some_and(|process| process.is_exit_requested)
             };
@@ -245,7 +263,10 @@ pub(crate) async fn execute_request(
             if is_reboot {
                 supervisor.remove_runtime_directory(&node_name)?;
             }
-            supervisor.start_node(&node_name)?;
+            match executable {
+                Some(executable) => supervisor.start_node_from(&node_name, executable)?,
+                None => supervisor.start_node(&node_name)?,
+            }
         }
         Request::Pause(node_name) => {
             let pid = supervisor.lock().suspend_node(&node_name)?;

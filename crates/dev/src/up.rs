@@ -38,7 +38,7 @@ pub(crate) fn run_cluster(directory: &Path, arguments: &UpArguments) -> Result<(
     let layout = Layout { directory: std::path::absolute(directory)? };
     let lock_file = setup::lock_directory(&layout)?;
     ignore_not_found(fs::remove_file(layout.get_description_file()))?;
-    let executable = std::env::current_exe()?;
+    let executable = arguments.binary.clone().map_or_else(std::env::current_exe, Ok)?;
     let mut ports = PortReservations::default();
     let state = setup::prepare_cluster(&layout, &executable, arguments, &mut ports)?;
     let proxy_process_count = arguments
