@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use refquorum_config::validate_name;
-use refquorum_types::RepositoryName;
+use refquorum_types::{ClusterVersion, RepositoryName};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use ureq::http::Method;
@@ -33,6 +33,8 @@ pub enum ClusterCommand {
         #[command(flatten)]
         wait: WaitArguments,
     },
+    /// Raise the cluster version once all nodes run this release. No node can be downgraded afterwards
+    Upgrade,
     /// Move the seats of a live node to the other nodes of its site
     Drain(NodeChange),
     /// Mark a node dead, and refill its seats without it
@@ -102,6 +104,11 @@ struct ClusterStatus {
     cluster_id: String,
     lineage: Vec<String>,
     map_version: u64,
+    /// A node of release 0.6.0, which can answer during an upgrade, reports no versions.
+    #[serde(default)]
+    cluster_version: ClusterVersion,
+    #[serde(default)]
+    prepared_version: ClusterVersion,
     group_count: u64,
     is_settled: bool,
     awaited_nodes: Vec<String>,
@@ -138,6 +145,7 @@ struct NodeReport {
     copied_bytes: u64,
     stored_bytes: u64,
     available_bytes: u64,
+    version: Option<String>,
 }
 
 impl NodeStatus {
@@ -159,7 +167,7 @@ impl NodeStatus {
         if self.state == "active" { self.weight } else { 0 }
     }
 
-    fn format_row(&self) -> [String; 9] {
+    fn format_row(&self) -> [String; 10] {
         let format_report =
             |format: fn(&NodeReport) -> String| self.report.as_ref().map_or("-".into(), format);
         [
@@ -172,6 +180,7 @@ impl NodeStatus {
             format_report(|report| ByteSize(report.stored_bytes).to_string()),
             format_report(|report| ByteSize(report.available_bytes).to_string()),
             self.peer_address.clone(),
+            format_report(|report| report.version.clone().unwrap_or("-".into())),
         ]
     }
 }
@@ -244,16 +253,33 @@ impl ClusterStatus {
 fn print_status(output: Output, value: &Value) -> Result<()> {
     let mut status = ClusterStatus::deserialize(value)?;
     status.nodes.sort_by(|left, right| (&left.site, &left.name).cmp(&(&right.site, &right.name)));
-    let header =
-        ["NODE", "SITE", "STATE", "HEALTH", "VOTING SEATS", "WEIGHT", "STORED", "FREE", "PEER ADDRESS"];
+    let header = [
+        "NODE",
+        "SITE",
+        "STATE",
+        "HEALTH",
+        "VOTING SEATS",
+        "WEIGHT",
+        "STORED",
+        "FREE",
+        "PEER ADDRESS",
+        "VERSION",
+    ];
     let mut text = format!(
-        "cluster {}: map version {}, {} placement groups, {}\n\n{}",
+        "cluster {}: cluster version {}, map version {}, {} placement groups, {}\n\n{}",
         status.cluster_id,
+        status.cluster_version,
         status.map_version,
         status.group_count,
         if status.is_settled { "settled" } else { "not settled" },
         format_table(header, status.nodes.iter().map(NodeStatus::format_row)),
     );
+    if status.prepared_version > status.cluster_version {
+        text += &format!(
+            "\n\ncluster version {} is prepared; `refquorum cluster upgrade` tells what its activation waits for",
+            status.prepared_version
+        );
+    }
     if !status.lineage.is_empty() {
         text += &format!("\n\nlineage (recoveries of group 0): {}", status.lineage.join(", "));
     }
@@ -344,6 +370,11 @@ pub(crate) fn run_cluster_command(client: &Client, output: Output, command: Clus
         ClusterCommand::Status => return print_status(output, &client.get_json("cluster")?),
         ClusterCommand::Wait { node_names, wait } => {
             return print_status(output, &wait_until_settled(client, 0, &node_names, &wait)?);
+        }
+        ClusterCommand::Upgrade => {
+            let response: Value = client.call_api(Method::POST, "cluster/upgrade", &Value::Null)?;
+            let version = &response["cluster_version"];
+            return output.print_result(&response, format_args!("cluster version {version} is active"));
         }
         ClusterCommand::DeclareLost(arguments) => return declare_node_lost(client, output, &arguments),
         ClusterCommand::Recover(arguments) => return recover_groups(client, output, &arguments),

@@ -10,6 +10,11 @@ impl NodeContext {
         self.membership.get_cluster_version() >= version
     }
 
+    /// Returns whether another node may have activated `version`, and may have stopped following the earlier rules.
+    pub fn has_prepared_version(&self, version: ClusterVersion) -> bool {
+        self.membership.get_versions().prepared >= version
+    }
+
     /// Rejects a request for `feature` unless `version` is active.
     pub fn require_version(&self, version: ClusterVersion, feature: &'static str) -> Result<()> {
         if self.has_version(version) { Ok(()) } else { Err(Error::UpgradeRequired { feature, version }) }

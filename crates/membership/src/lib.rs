@@ -19,6 +19,7 @@ mod state;
 #[cfg(test)]
 mod tests;
 mod update;
+mod versions;
 mod view;
 
 pub use declaration::Declaration;
@@ -35,6 +36,7 @@ pub use seats::{CopyKind, CopyTask, SeatTask};
 pub use sources::{SourceClaim, SourceRole, Sources};
 pub use state::{Identity, Occupancy, Phase, State};
 pub use update::StateUpdate;
+pub use versions::{UpgradeBlocker, Versions};
 pub use view::View;
 
 /// The group whose registers hold the map and the revocation list.

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use refquorum_types::{GroupId, NodeId};
+use refquorum_types::{ClusterVersion, GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Declaration, GroupSet, Mark, SYSTEM_GROUP, View};
+use crate::{Declaration, GroupSet, Mark, SYSTEM_GROUP, Versions, View};
 
 /// The membership part of a heartbeat.
 #[derive(Serialize, Deserialize)]
@@ -30,6 +30,11 @@ pub struct Report {
     /// The hash of the receiver's seats in the sender's map.
     #[serde(with = "refquorum_types::added_field")]
     receiver_seat_hash: u64,
+    /// The highest cluster version that the sender's binary supports.
+    #[serde(with = "refquorum_types::added_field")]
+    pub supported_version: ClusterVersion,
+    #[serde(with = "refquorum_types::added_field")]
+    pub versions: Versions,
 }
 
 impl Report {
@@ -83,6 +88,8 @@ impl View {
             receiver_mark,
             lineage: self.state.map.as_ref().map(|map| map.lineage.clone()).unwrap_or_default(),
             receiver_seat_hash: self.get_seat_hash(receiver),
+            supported_version: ClusterVersion::NEWEST,
+            versions: self.state.get_versions(),
         }
     }
 

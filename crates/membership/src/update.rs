@@ -7,7 +7,7 @@ use refquorum_placement::ClusterMap;
 use refquorum_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Declaration, Revocations, State};
+use crate::{Declaration, Revocations, State, Versions};
 
 /// Committed values. `None` means that the receiver already has the value.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -48,8 +48,13 @@ impl State {
             || update.map.as_ref().is_some_and(|map| self.is_foreign_map(map.cluster_id, &map.lineage))
     }
 
-    fn is_superseded_by(&self, map: &ClusterMap) -> bool {
-        self.map.as_ref().is_none_or(|own| map.version > own.version && map.lineage.starts_with(&own.lineage))
+    /// A recovery from old disks alone can have lower versions. A node adopts its maps once they have been raised again.
+    pub fn is_superseded_by(&self, map: &ClusterMap) -> bool {
+        Versions::from_map(map) >= self.get_versions()
+            && self
+                .map
+                .as_ref()
+                .is_none_or(|own| map.version > own.version && map.lineage.starts_with(&own.lineage))
     }
 
     pub(crate) fn lacks_declarations(&self, declarations: &BTreeSet<Declaration>) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use refquorum_types::{Epoch, Group, GroupId, NodeId, SEAT_COUNT, Seat};
+use refquorum_types::{ClusterVersion, Epoch, Group, GroupId, NodeId, SEAT_COUNT, Seat};
 
 use crate::map::has_duplicate;
 use crate::site::SiteSummary;
@@ -156,6 +156,15 @@ impl ClusterMap {
         let mut sites = sites.collect::<Result<Vec<_>, _>>()?;
         sites.sort();
         Ok(sites)
+    }
+
+    /// The first step of an upgrade, after which no node can return to a release without `version`.
+    pub fn prepare_version(&self, version: ClusterVersion) -> Self {
+        Self { prepared_version: self.prepared_version.max(version), ..self.create_next_version() }
+    }
+
+    pub fn activate_prepared_version(&self) -> Self {
+        Self { cluster_version: self.prepared_version, ..self.create_next_version() }
     }
 
     /// Reverses `dedicate_group`.

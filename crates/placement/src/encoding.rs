@@ -39,6 +39,8 @@ pub(crate) struct EncodedMap {
     withdrawal_counts: BTreeMap<NodeId, u64>,
     #[serde(with = "refquorum_types::added_field")]
     cluster_version: ClusterVersion,
+    #[serde(with = "refquorum_types::added_field")]
+    prepared_version: ClusterVersion,
     unknown_fields: UnknownFields,
 }
 
@@ -105,6 +107,7 @@ impl From<ClusterMap> for EncodedMap {
             lineage: map.lineage,
             withdrawal_counts: map.withdrawal_counts,
             cluster_version: map.cluster_version,
+            prepared_version: map.prepared_version,
             unknown_fields: map.unknown_fields,
         }
     }
@@ -166,6 +169,7 @@ impl TryFrom<EncodedMap> for ClusterMap {
         map.lineage = encoded.lineage;
         map.withdrawal_counts = encoded.withdrawal_counts;
         map.cluster_version = encoded.cluster_version;
+        map.prepared_version = encoded.prepared_version;
         map.unknown_fields = encoded.unknown_fields;
         Ok(map)
     }

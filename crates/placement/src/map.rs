@@ -117,6 +117,8 @@ pub struct ClusterMap {
     pub lineage: Vec<u64>,
     /// The active version, which every voter obeys.
     pub cluster_version: ClusterVersion,
+    /// The disk format and the oldest peer protocol of a node with this map. At least `cluster_version`.
+    pub prepared_version: ClusterVersion,
     pub(crate) node_indexes: BTreeMap<NodeId, usize>,
     /// A node stores and forwards the map of a newer version unchanged.
     pub(crate) unknown_fields: UnknownFields,
@@ -145,6 +147,7 @@ impl ClusterMap {
             bypass_version: 0,
             lineage: Vec::new(),
             cluster_version: ClusterVersion::NEWEST,
+            prepared_version: ClusterVersion::NEWEST,
             node_indexes,
             unknown_fields: UnknownFields::default(),
         };

@@ -12,8 +12,10 @@ use tempfile::NamedTempFile;
 use crate::OpenError;
 use crate::error::{create_corruption_error, is_device_error, is_inode_damage};
 
-/// The format that this release writes. See `docs/formats.md`.
+/// The format of a new directory, to which a start raises older ones. See `docs/formats.md`.
 pub const DISK_FORMAT_VERSION: u16 = 6;
+/// The newest format that this release reads. Only `Storage::raise_format` writes it.
+const MAX_DISK_FORMAT_VERSION: u16 = refquorum_types::ClusterVersion::NEWEST.0;
 /// The oldest format that this release reads.
 const MIN_DISK_FORMAT_VERSION: u16 = 2;
 
@@ -119,7 +121,7 @@ impl Directory {
             result => decode_format(&result?),
         };
         // Another format may have another layout, so nothing else can be judged before the version.
-        let supported = MIN_DISK_FORMAT_VERSION..=DISK_FORMAT_VERSION;
+        let supported = MIN_DISK_FORMAT_VERSION..=MAX_DISK_FORMAT_VERSION;
         if let Some((actual, _)) = format.filter(|(version, _)| !supported.contains(version)) {
             return Err(OpenError::UnsupportedFormat { supported, actual });
         }
@@ -202,7 +204,10 @@ impl Directory {
     /// Precedes every other change of a new directory.
     pub fn begin_creation(&self, checksum_seed: u64) -> io::Result<()> {
         fs::create_dir_all(&self.spool)?;
-        self.write_file(NEW_FORMAT_FILE, &encode_format(checksum_seed))
+        self.write_file(
+            NEW_FORMAT_FILE,
+            &encode_format(Format { version: DISK_FORMAT_VERSION, checksum_seed }),
+        )
     }
 
     pub fn finish_creation(&self) -> io::Result<()> {
@@ -212,8 +217,8 @@ impl Directory {
     }
 
     /// Atomically completes the upgrade of the directory.
-    pub fn write_format(&self, checksum_seed: u64) -> io::Result<()> {
-        self.write_file(FORMAT_FILE, &encode_format(checksum_seed))
+    pub fn write_format(&self, format: Format) -> io::Result<()> {
+        self.write_file(FORMAT_FILE, &encode_format(format))
     }
 
     /// Moves the stored data into `destination`. After an interruption, the remainder still opens as corrupt.
@@ -317,8 +322,8 @@ fn is_unreadable_entry(error: &io::Error) -> bool {
     is_inode_damage(error) || is_device_error(error)
 }
 
-fn encode_format(checksum_seed: u64) -> Vec<u8> {
-    let mut bytes = [MAGIC, &DISK_FORMAT_VERSION.to_le_bytes(), &checksum_seed.to_le_bytes()].concat();
+fn encode_format(Format { version, checksum_seed }: Format) -> Vec<u8> {
+    let mut bytes = [MAGIC, &version.to_le_bytes(), &checksum_seed.to_le_bytes()].concat();
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     bytes
 }

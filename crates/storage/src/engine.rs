@@ -8,7 +8,7 @@ use bytes::Bytes;
 use refquorum_types::LogPosition;
 
 use crate::background::Signal;
-use crate::directory::{DISK_FORMAT_VERSION, Directory};
+use crate::directory::{DISK_FORMAT_VERSION, Directory, Format};
 use crate::error::create_stopped_error;
 use crate::health::Health;
 use crate::index::{Applier, Index, IndexQueue};
@@ -24,6 +24,8 @@ use crate::{OpenError, StorageOptions};
 pub struct Engine {
     pub options: StorageOptions,
     pub directory: Arc<Directory>,
+    /// The durable contents of the format marker.
+    pub format: parking_lot::Mutex<Format>,
     pub health: Arc<Health>,
     pub ring: Arc<Ring>,
     pub log: Log,
@@ -102,13 +104,15 @@ impl Engine {
         data_files.finish_recovery(applier.get_progress().next_file)?;
         drop(applier);
 
+        let version = stored_format.map_or(0, |format| format.version).max(DISK_FORMAT_VERSION);
+        let new_format = Format { version, checksum_seed: seed };
         let mut frame_writer = FrameWriter::new(ring.clone(), seed, tail);
         if is_new {
             frame_writer.write_parts([])?;
             directory.finish_creation()?;
         } else if let Some(format) = stored_format.filter(|format| format.version < DISK_FORMAT_VERSION) {
             // The old records remain valid. The marker keeps an older release from reading the new ones.
-            directory.write_format(seed)?;
+            directory.write_format(new_format)?;
             tracing::info!(
                 old_version = format.version,
                 new_version = DISK_FORMAT_VERSION,
@@ -124,6 +128,7 @@ impl Engine {
             packing_queue,
             options,
             directory,
+            format: new_format.into(),
             health,
             ring,
             index,

@@ -10,6 +10,7 @@ mod directory;
 mod engine;
 mod erasure;
 mod error;
+mod format_marker;
 mod health;
 mod index;
 mod log;

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
@@ -18,7 +17,7 @@ use crate::ownership::RegisteredConnection;
 use crate::session::FrameConnection;
 use crate::shared::Shared;
 use crate::tls::wait_for_revocation;
-use crate::version::{explain_handshake_error, get_negotiated_version};
+use crate::version::{add_version_check, explain_handshake_error, get_negotiated_version};
 use crate::{ConnectionKind, Preamble};
 
 /// Delay after a refused or reset attempt.
@@ -32,7 +31,7 @@ pub(crate) const MAX_HANDSHAKE_TIMEOUT_FACTOR: u32 = 16;
 pub(crate) struct Connection<S> {
     pub stream: S,
     pub protocol_version: u16,
-    /// Completes if reloaded credentials no longer trust the peer.
+    /// Completes if reloaded credentials no longer trust the peer, or if `protocol_version` is retired.
     pub revocation: BoxFuture<'static, io::Error>,
 }
 
@@ -65,16 +64,18 @@ pub(crate) async fn perform_handshake<S: AsyncRead + AsyncWrite + Unpin>(
     let server_name = ServerName::try_from(link.peer.name.clone())
         .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
     let contexts = shared.tls.subscribe();
-    let connector = contexts.borrow().connector.clone();
+    let versions = shared.protocol_versions.borrow().clone();
+    let connector = contexts.borrow().create_connector(&versions);
     socket.write_all(&Preamble { kind, source: shared.node }.encode_bytes()).await?;
     let stream = connector.connect(server_name, socket).await;
-    let stream = stream.map_err(|error| explain_handshake_error(error, &shared.protocol_versions))?;
+    let stream = stream.map_err(|error| explain_handshake_error(error, &versions))?;
     let protocol_version = get_negotiated_version(stream.get_ref().1)?;
     shared.counters.opened_connections.fetch_add(1, Relaxed);
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
     let connection = matches!(kind, ConnectionKind::Http)
         .then(|| RegisteredConnection::new(shared, link.node, stream.get_ref().1));
-    let revocation = wait_for_revocation(contexts, chain, connection.transpose()?).boxed();
+    let revocation = wait_for_revocation(contexts, chain, connection.transpose()?);
+    let revocation = add_version_check(revocation, &shared.protocol_versions, protocol_version);
     Ok(Connection { stream, protocol_version, revocation })
 }
 

@@ -31,7 +31,7 @@ use crate::progress::MeteredStream;
 use crate::session::FrameConnection;
 use crate::shared::Shared;
 use crate::tls::{READ_BUFFER_LENGTH, has_node_name, wait_for_revocation};
-use crate::version::{explain_handshake_error, get_negotiated_version};
+use crate::version::{add_version_check, explain_handshake_error, get_negotiated_version};
 use crate::{ConnectionKind, PeerHandler, Preamble};
 
 /// Limits on connections that are not yet authenticated.
@@ -174,10 +174,10 @@ impl Server {
         socket: S,
     ) -> io::Result<Connection<TlsStream<S>>> {
         let contexts = self.shared.tls.subscribe();
-        let acceptor = contexts.borrow().acceptor.clone();
+        let versions = self.shared.protocol_versions.borrow().clone();
+        let acceptor = contexts.borrow().create_acceptor(&versions);
         let stream = acceptor.accept(socket).await;
-        let stream =
-            stream.map_err(|error| explain_handshake_error(error, &self.shared.protocol_versions))?;
+        let stream = stream.map_err(|error| explain_handshake_error(error, &versions))?;
         let protocol_version = get_negotiated_version(stream.get_ref().1)?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
         if !chain.first().is_some_and(|certificate| has_node_name(certificate, node)) {
@@ -186,7 +186,8 @@ impl Server {
         }
         let connection = matches!(kind, ConnectionKind::Http)
             .then(|| RegisteredConnection::new(&self.shared, node, stream.get_ref().1));
-        let revocation = wait_for_revocation(contexts, chain, connection.transpose()?).boxed();
+        let revocation = wait_for_revocation(contexts, chain, connection.transpose()?);
+        let revocation = add_version_check(revocation, &self.shared.protocol_versions, protocol_version);
         Ok(Connection { stream, protocol_version, revocation })
     }
 

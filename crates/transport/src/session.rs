@@ -32,7 +32,7 @@ pub(crate) struct FrameConnection {
     pub socket: TcpStream,
     pub tls: rustls::Connection,
     pub protocol_version: u16,
-    /// Completes if reloaded credentials no longer trust the peer.
+    /// Completes if reloaded credentials no longer trust the peer, or if `protocol_version` is retired.
     pub revocation: BoxFuture<'static, io::Error>,
 }
 

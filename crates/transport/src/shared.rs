@@ -24,7 +24,7 @@ use crate::tls::TlsContext;
 
 pub(crate) struct Shared {
     pub node: NodeId,
-    pub protocol_versions: RangeInclusive<u16>,
+    pub protocol_versions: watch::Sender<RangeInclusive<u16>>,
     pub heartbeat_interval: Duration,
     pub silence_timeout: Duration,
     pub max_queue_bytes: usize,

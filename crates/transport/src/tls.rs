@@ -27,19 +27,15 @@ const REVOCATION_DELAY: Duration = Duration::from_secs(1);
 pub(crate) type SharedTls = Arc<parking_lot::Mutex<rustls::Connection>>;
 
 pub(crate) struct TlsContext {
-    pub acceptor: TlsAcceptor,
-    pub connector: TlsConnector,
+    server: ServerConfig,
+    client: ClientConfig,
     verifier: Arc<dyn ClientCertVerifier>,
     confirmations: Confirmations,
 }
 
 impl TlsContext {
     /// Fails unless the certificate names `node_name`, matches the key and is trusted by the CA bundle.
-    pub fn from_credentials(
-        node_name: &str,
-        credentials: &Credentials,
-        protocol_versions: &RangeInclusive<u16>,
-    ) -> Result<Self, TransportError> {
+    pub fn from_credentials(node_name: &str, credentials: &Credentials) -> Result<Self, TransportError> {
         let mut roots = RootCertStore::empty();
         for certificate in parse_certificates("CA bundle", &credentials.ca_bundle_pem)? {
             roots.add(certificate).map_err(|error| create_error("CA bundle", error))?;
@@ -71,18 +67,23 @@ impl TlsContext {
             .map_err(|error| create_error("private key", error))?;
         // Without session resumption, every connection verifies both certificates.
         server.send_tls13_tickets = 0;
-        let mut client = ClientConfig::builder_with_provider(provider)
+        let client = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])
             .and_then(|builder| builder.with_root_certificates(roots).with_client_auth_cert(chain, key))
             .map_err(|error| create_error("private key", error))?;
+        Ok(Self { server, client, verifier, confirmations: Confirmations::default() })
+    }
+
+    pub fn create_acceptor(&self, protocol_versions: &RangeInclusive<u16>) -> TlsAcceptor {
+        let mut server = self.server.clone();
         server.alpn_protocols = list_protocol_names(protocol_versions);
-        client.alpn_protocols = server.alpn_protocols.clone();
-        Ok(Self {
-            acceptor: Arc::new(server).into(),
-            connector: Arc::new(client).into(),
-            verifier,
-            confirmations: Confirmations::default(),
-        })
+        Arc::new(server).into()
+    }
+
+    pub fn create_connector(&self, protocol_versions: &RangeInclusive<u16>) -> TlsConnector {
+        let mut client = self.client.clone();
+        client.alpn_protocols = list_protocol_names(protocol_versions);
+        Arc::new(client).into()
     }
 }
 

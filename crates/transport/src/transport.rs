@@ -59,12 +59,12 @@ impl Transport {
         if !(Duration::from_millis(1)..=silence_timeout / 4).contains(&heartbeat_interval) {
             return Err(TransportError::InvalidHeartbeatInterval { heartbeat_interval, silence_timeout });
         }
-        let tls = TlsContext::from_credentials(&node_name, &options.credentials, &options.protocol_versions)?;
+        let tls = TlsContext::from_credentials(&node_name, &options.credentials)?;
         let (listener, local_address) =
             bind_listener(address).map_err(|source| TransportError::Bind { address, source })?;
         let shared = Shared {
             node: NodeId::from_name(&node_name),
-            protocol_versions: options.protocol_versions,
+            protocol_versions: watch::Sender::new(options.protocol_versions),
             heartbeat_interval,
             silence_timeout,
             max_queue_bytes: options.max_queue_bytes,
@@ -147,12 +147,19 @@ impl Transport {
     /// with a peer that the new CA bundle does not trust close after 1 s. To replace a CA, reload all nodes three times:
     /// with both CAs in the bundle, then with their new certificates, then without the old CA.
     pub fn reload_credentials(&self, credentials: &Credentials) -> Result<(), TransportError> {
-        self.shared.tls.send_replace(Arc::new(TlsContext::from_credentials(
-            &self.control.node_name,
-            credentials,
-            &self.shared.protocol_versions,
-        )?));
+        self.shared
+            .tls
+            .send_replace(Arc::new(TlsContext::from_credentials(&self.control.node_name, credentials)?));
         Ok(())
+    }
+
+    /// Stops offering the versions below `min_version`, and closes their connections. The others stay open.
+    pub fn retire_protocol_versions(&self, min_version: u16) {
+        self.shared.protocol_versions.send_if_modified(|versions| {
+            let is_raised = *versions.start() < min_version;
+            *versions = min_version.max(*versions.start())..=*versions.end();
+            is_raised
+        });
     }
 
     pub fn get_local_address(&self) -> SocketAddr {

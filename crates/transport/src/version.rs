@@ -3,8 +3,12 @@
 use std::io;
 use std::ops::RangeInclusive;
 
+use futures_util::future::BoxFuture;
+use refquorum_types::ClusterVersion;
+use tokio::sync::watch;
+
 /// The versions of the peer protocol that this release speaks. See `docs/formats.md`.
-pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 6..=6;
+pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 6..=ClusterVersion::NEWEST.0;
 
 const NAME_PREFIX: &str = "refquorum/";
 
@@ -18,6 +22,24 @@ pub(crate) fn get_negotiated_version(tls: &rustls::CommonState) -> io::Result<u1
     let parse_name = |name| str::from_utf8(name).ok()?.strip_prefix(NAME_PREFIX)?.parse().ok();
     let version = tls.alpn_protocol().and_then(parse_name);
     version.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "the peer named no protocol version"))
+}
+
+/// Completes with `revocation`, or once `versions` no longer contains the `version` of a connection.
+pub(crate) fn add_version_check(
+    revocation: impl Future<Output = io::Error> + Send + 'static,
+    versions: &watch::Sender<RangeInclusive<u16>>,
+    version: u16,
+) -> BoxFuture<'static, io::Error> {
+    let mut versions = versions.subscribe();
+    Box::pin(async move {
+        tokio::select! {
+            biased;
+            Ok(_) = versions.wait_for(|versions| !versions.contains(&version)) => {
+                io::Error::other(format!("this node no longer speaks protocol_version={version}"))
+            }
+            error = revocation => error,
+        }
+    })
 }
 
 /// Explains a handshake that failed for lack of a common version, and returns any other `error` unchanged.

@@ -29,6 +29,8 @@ pub trait PeerNetwork: Send + Sync {
     fn reload_credentials(&self, credentials: &Credentials) -> Result<(), TransportError>;
     fn get_local_address(&self) -> SocketAddr;
     fn get_statistics(&self) -> Statistics;
+    /// A network without connections has a single protocol version.
+    fn retire_protocol_versions(&self, _min_version: u16) {}
     /// A network without connections has nothing to wait for.
     fn drain_connections(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {})
@@ -79,6 +81,10 @@ impl PeerNetwork for Transport {
 
     fn reload_credentials(&self, credentials: &Credentials) -> Result<(), TransportError> {
         self.reload_credentials(credentials)
+    }
+
+    fn retire_protocol_versions(&self, min_version: u16) {
+        self.retire_protocol_versions(min_version)
     }
 
     fn get_local_address(&self) -> SocketAddr {

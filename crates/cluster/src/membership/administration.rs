@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use refquorum_placement::{ClusterMap, Node, NodeState};
-use refquorum_types::{GroupId, NodeId, SEAT_COUNT};
+use refquorum_types::{ClusterVersion, GroupId, NodeId, SEAT_COUNT};
 use serde::{Deserialize, Serialize};
 
 use super::MembershipDriver;
@@ -31,6 +31,9 @@ pub struct ClusterStatus {
     /// The generations of the recoveries of group 0, oldest first.
     pub lineage: Vec<String>,
     pub map_version: u64,
+    pub cluster_version: ClusterVersion,
+    /// Exceeds `cluster_version` while an upgrade waits for confirmations.
+    pub prepared_version: ClusterVersion,
     pub group_count: usize,
     /// Whether no seat has to move, no declaration is pending, and every node that holds a seat votes in all of them
     /// under this map and has checked their names.
@@ -77,6 +80,9 @@ pub struct NodeReport {
     pub copied_bytes: u64,
     pub stored_bytes: u64,
     pub available_bytes: u64,
+    /// The release of the binary, or `None` before 0.7.0.
+    #[serde(with = "refquorum_types::added_field")]
+    pub version: Option<String>,
 }
 
 #[derive(Debug, Serialize)]
@@ -112,6 +118,7 @@ impl Rpc for DescribeNode {
             copied_bytes: driver.context.counters.copied_bytes.get(),
             stored_bytes: storage.log_bytes + storage.index_bytes + storage.data_bytes,
             available_bytes: context.storage.get_disk_space().available_bytes,
+            version: Some(env!("CARGO_PKG_VERSION").into()),
         })
     }
 }
@@ -151,6 +158,8 @@ impl MembershipDriver {
             cluster_id: format!("{:016x}", map.cluster_id),
             lineage: map.lineage.iter().map(|generation| format!("{generation:016x}")).collect(),
             map_version: map.version,
+            cluster_version: map.cluster_version,
+            prepared_version: map.prepared_version,
             group_count: map.groups.len(),
             is_settled: nodes.iter().all(is_node_settled)
                 && view.state.declarations.is_empty()

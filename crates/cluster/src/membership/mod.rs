@@ -16,14 +16,16 @@ mod state;
 pub(crate) mod synchronization;
 #[cfg(test)]
 mod tests;
+mod upgrade;
+mod version_gate;
 mod witness;
 
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
-use refquorum_membership::View;
 pub(crate) use refquorum_membership::{Report, RunPosition};
+use refquorum_membership::{Versions, View};
 use refquorum_placement::ClusterMap;
 use refquorum_types::{ClusterVersion, Epoch, Group, GroupId, LogPosition, NodeId, RepositoryId};
 use tokio::sync::watch;
@@ -47,7 +49,7 @@ use crate::rpc::{Router, Service};
 
 pub(crate) struct Membership {
     node_id: NodeId,
-    pub(crate) view: ArcSwap<View>,
+    pub(crate) view: Arc<ArcSwap<View>>,
     /// Serializes the changes of `view`, each of which waits for the log.
     update_lock: tokio::sync::Mutex<()>,
     queued_edits: parking_lot::Mutex<Vec<QueuedEdit>>,
@@ -58,6 +60,7 @@ pub(crate) struct Membership {
     newer_peer: watch::Sender<Option<NodeId>>,
     marks: Marks,
     peers: Peers,
+    peer_versions: Arc<version_gate::PeerVersions>,
     /// The index holds every vote that this node cast under a map older than this version.
     pub(crate) indexed_map_version: AtomicU64,
     /// Whether the first map of this process had another address for this node than its configuration.
@@ -79,7 +82,11 @@ impl Membership {
 
     /// Returns the active version of the adopted map, or the oldest version before the node has joined.
     pub fn get_cluster_version(&self) -> ClusterVersion {
-        self.view.load().state.map.as_ref().map(|map| map.cluster_version).unwrap_or_default()
+        self.get_versions().active
+    }
+
+    pub fn get_versions(&self) -> Versions {
+        self.view.load().state.get_versions()
     }
 
     pub fn get_view(&self) -> Arc<View> {
@@ -232,5 +239,6 @@ impl MembershipDriver {
         self.context.spawn_task(self.clone().run_seat_tasks());
         self.context.spawn_task(self.clone().run_removed_group_erasures());
         self.context.spawn_task(self.clone().run_rebalancer());
+        self.context.spawn_task(self.clone().run_upgrades());
     }
 }

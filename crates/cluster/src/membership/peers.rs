@@ -11,7 +11,7 @@ use parking_lot::{Mutex, RwLock};
 use refquorum_membership::{Mark, PeerObserver, Report, ReportClass, RunPosition};
 use refquorum_storage::Storage;
 use refquorum_transport::Peer;
-use refquorum_types::NodeId;
+use refquorum_types::{ClusterVersion, NodeId};
 use tokio::time::Instant;
 
 use super::state::put_value;
@@ -58,6 +58,10 @@ impl Peers {
         reports
             .get(&node)
             .is_some_and(|(report, class)| *class != ReportClass::ForeignCluster && predicate(report))
+    }
+
+    pub fn get_supported_version(&self, node: NodeId) -> Option<ClusterVersion> {
+        self.reports.read().get(&node).map(|(report, _)| report.supported_version)
     }
 
     fn get_report_class(&self, node: NodeId) -> Option<ReportClass> {
@@ -129,6 +133,9 @@ impl MembershipDriver {
             }
             marks.insert(sender, mark);
         }
+        membership
+            .peer_versions
+            .record_report(sender, (class != ReportClass::ForeignCluster).then_some(&report));
         let is_voter = report.can_vote;
         membership.peers.reports.write().insert(sender, (report, class));
         match class {

@@ -125,7 +125,7 @@ impl Membership {
         marks.set_identity(state.identity, position);
         Ok(Self {
             node_id,
-            view: ArcSwap::from_pointee(View::new(node_id, 0, state, false)),
+            view: Arc::new(ArcSwap::from_pointee(View::new(node_id, 0, state, false))),
             update_lock: tokio::sync::Mutex::new(()),
             queued_edits: Default::default(),
             suspended_storage_id: Default::default(),
@@ -133,6 +133,7 @@ impl Membership {
             newer_peer: watch::Sender::new(None),
             marks,
             peers: Peers::load_stored(storage)?,
+            peer_versions: Arc::default(),
             indexed_map_version: 0.into(),
             has_new_address: std::sync::OnceLock::new(),
             awaited_nodes: Default::default(),
@@ -196,6 +197,7 @@ impl MembershipDriver {
                 .await;
         }
         membership.marks.advance_position(position);
+        self.context.transport.retire_protocol_versions(state.get_versions().prepared.0);
         membership.publish_state(state, &membership.suspended_storage_id.lock());
         self.update_peer_list();
         self.context.transport.request_heartbeats();

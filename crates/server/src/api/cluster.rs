@@ -16,6 +16,12 @@ struct MapChange {
     map_version: u64,
 }
 
+#[derive(Serialize, ToSchema)]
+struct ClusterUpgrade {
+    /// The active version.
+    cluster_version: u16,
+}
+
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Dedication {
@@ -55,6 +61,16 @@ fn build_change_response(map_version: u64) -> Response {
 ))]
 pub(crate) async fn describe_cluster(call: &Call<'_>) -> Result<Response> {
     Ok(build_json_response(StatusCode::OK, &call.server.cluster.membership.describe_cluster().await?))
+}
+
+/// Raise the cluster version to the newest one of the called node. No node can return to an earlier release
+/// afterwards. Needs an admin token.
+#[utoipa::path(post, path = "/cluster/upgrade", responses(
+    (status = 200, description = "The version is active on every reachable node", body = ClusterUpgrade),
+))]
+pub(crate) async fn upgrade_cluster(call: &Call<'_>) -> Result<Response> {
+    let cluster_version = call.server.cluster.membership.upgrade_cluster().await?.0;
+    Ok(build_json_response(StatusCode::OK, &ClusterUpgrade { cluster_version }))
 }
 
 /// Move the seats of a live node to other nodes. Needs an admin token.

@@ -1,0 +1,156 @@
+//! Raises the cluster version in two writes of the map: prepared, and after the confirmations active.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use refquorum_membership::{PeerObserver, SYSTEM_GROUP, UpgradeBlocker, View};
+use refquorum_placement::ClusterMap;
+use refquorum_types::{ClusterVersion, NodeId, QUORUM_SIZE};
+use tokio::time::Instant;
+
+use super::MembershipDriver;
+use crate::environment::BlockingPool;
+use crate::{Error, Result};
+
+const TARGET_VERSION: ClusterVersion = ClusterVersion::NEWEST;
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The wait for the first report of a node that has just started, or has just adopted a map.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Repeats `check` until it succeeds, or returns its error after `timeout`.
+async fn poll_check(timeout: Duration, check: impl Fn() -> Result<()>) -> Result<()> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        match check() {
+            Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
+            result => return result,
+        }
+    }
+}
+
+impl MembershipDriver {
+    /// Returns the newest version once every responsive node has it active. After an unknown outcome, the voters of the
+    /// system group complete the upgrade.
+    pub async fn upgrade_cluster(self: &Arc<Self>) -> Result<ClusterVersion> {
+        if self.context.require_map()?.prepared_version < TARGET_VERSION {
+            poll_check(REPORT_TIMEOUT, || self.check_support(&*self.context.require_map()?)).await?;
+            self.prepare_version().await?;
+        }
+        poll_check(ACTIVATION_TIMEOUT, || self.check_completion()).await?;
+        Ok(TARGET_VERSION)
+    }
+
+    /// Activates a prepared version. It also repeats an upgrade that a recovery has lost, and that a peer still has.
+    pub(super) async fn run_upgrades(self: Arc<Self>) {
+        let membership = &self.context.membership;
+        let mut view_changes = membership.view_changes.subscribe();
+        let is_responsible = |_: &()| {
+            !self.context.has_version(TARGET_VERSION) && membership.get_voting_group(SYSTEM_GROUP).is_some()
+        };
+        loop {
+            view_changes.wait_for(is_responsible).await.ok();
+            let result = if self.context.has_prepared_version(TARGET_VERSION) {
+                self.activate_version().await
+            } else if membership.peer_versions.has_prepared_peer(TARGET_VERSION) {
+                self.prepare_version().await
+            } else {
+                Ok(())
+            };
+            if let Err(error) = result {
+                tracing::warn!(%error, "cannot continue the upgrade of the cluster version");
+                tokio::time::sleep(REPORT_TIMEOUT).await;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn prepare_version(self: &Arc<Self>) -> Result<()> {
+        let edit = |map: &ClusterMap| match map.prepared_version < TARGET_VERSION {
+            true => self.check_support(map).map(|()| Some(map.prepare_version(TARGET_VERSION))),
+            false => Ok(None),
+        };
+        self.update_map(edit).await.map(drop)
+    }
+
+    /// The confirmations count only for the map of the same view, because its dead nodes are those that the voters fence.
+    async fn activate_version(self: &Arc<Self>) -> Result<()> {
+        let view = self.context.membership.get_view();
+        if self.find_missing_confirmations(&view).is_none() {
+            let is_confirmed = |map: &ClusterMap| {
+                map.version == view.state.get_map_version() && map.cluster_version < map.prepared_version
+            };
+            self.update_map(|map| Ok(is_confirmed(map).then(|| map.activate_prepared_version()))).await?;
+        }
+        Ok(())
+    }
+
+    /// A confirmation is durable, so it also counts after its node has become unreachable.
+    fn find_missing_confirmations(&self, view: &View) -> Option<UpgradeBlocker> {
+        let (peers, map) = (&self.context.membership.peers, view.state.map.as_ref()?);
+        view.find_upgrade_blocker(&*self.context, map, |node| {
+            peers.test_report(node, |report| report.versions.prepared >= map.prepared_version)
+        })
+    }
+
+    fn check_support(&self, map: &ClusterMap) -> Result<()> {
+        let context = &*self.context;
+        let has_support = |node| context.test_peer(node, |report| report.supported_version >= TARGET_VERSION);
+        let describe_node = |node| match context.is_node_responsive(node) {
+            true => format!("{} runs an older release", map.get_node_name(node)),
+            false => format!("{} is unreachable", map.get_node_name(node)),
+        };
+        match context.membership.get_view().find_upgrade_blocker(context, map, has_support) {
+            None => Ok(()),
+            Some(UpgradeBlocker::Nodes(nodes)) => Err(Error::InvalidRequest(format!(
+                "cluster_version={TARGET_VERSION} needs the support of every node that is not dead: {}",
+                Vec::from_iter(nodes.into_iter().map(describe_node)).join(", ")
+            ))),
+            Some(UpgradeBlocker::Group(group)) => Err(context.build_no_quorum_error(format_args!(
+                "group {} has fewer than {QUORUM_SIZE} voters that support cluster_version={TARGET_VERSION}",
+                group.0
+            ))),
+        }
+    }
+
+    fn check_completion(&self) -> Result<()> {
+        let (context, map) = (&self.context, self.context.require_map()?);
+        let format_names =
+            |nodes: &[NodeId]| Vec::from_iter(nodes.iter().map(|node| map.get_node_name(*node))).join(", ");
+        let detail = if map.cluster_version >= TARGET_VERSION {
+            let mut nodes: Vec<_> = map.nodes.iter().map(|node| node.id).collect();
+            nodes.retain(|node| context.test_peer(*node, |report| report.versions.active < TARGET_VERSION));
+            if nodes.is_empty() {
+                return Ok(());
+            }
+            format!("active, but not yet adopted by {}", format_names(&nodes))
+        } else {
+            let condition = match self.find_missing_confirmations(&context.membership.get_view()) {
+                Some(UpgradeBlocker::Nodes(nodes)) => {
+                    format!("these nodes run this release or are dead: {}", format_names(&nodes))
+                }
+                Some(UpgradeBlocker::Group(group)) => format!("group {} has a majority", group.0),
+                None => "group 0 has committed the next map".into(),
+            };
+            format!("prepared, and becomes active once {condition}")
+        };
+        Err(Error::OutcomeUnknown(format!("cluster_version={TARGET_VERSION} is {detail}")))
+    }
+
+    /// Returns the highest version that this node and the reports of `founders` support.
+    pub(super) fn find_common_version(&self, founders: &[NodeId]) -> ClusterVersion {
+        let peers = &self.context.membership.peers;
+        founders.iter().filter_map(|node| peers.get_supported_version(*node)).fold(TARGET_VERSION, Ord::min)
+    }
+
+    /// Must precede the adoption of `map`.
+    pub(super) async fn raise_format(&self, map: &ClusterMap) -> io::Result<()> {
+        let (view, version) = (self.context.membership.get_view(), map.prepared_version);
+        if version <= view.state.get_versions().prepared || !view.state.is_superseded_by(map) {
+            return Ok(());
+        }
+        let storage = self.context.storage.clone();
+        self.context.run_in_pool(BlockingPool::NormalPriority, move || storage.raise_format(version)).await
+    }
+}
