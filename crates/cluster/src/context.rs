@@ -83,6 +83,7 @@ impl NodeContext {
     ) -> Result<Arc<Self>, StartError> {
         let node_id = NodeId::from_name(&config.name);
         let membership = Membership::begin_run(&config, &*environment, &storage, node_id).await?;
+        let transport = membership.add_version_gate(transport, environment.clone());
         // The wall clock makes a repeated generation unlikely even on a disk that was restored unnoticed.
         let unix_time = environment
             .get_system_time()

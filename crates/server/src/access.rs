@@ -106,6 +106,7 @@ impl Call<'_> {
             | AdminRoute::ListRepositories { .. }
             | AdminRoute::RevokeToken
             | AdminRoute::ListRevocations
+            | AdminRoute::UpgradeCluster
             | AdminRoute::DrainNode(_)
             | AdminRoute::ReplaceNode(_)
             | AdminRoute::ActivateNode(_)

@@ -299,6 +299,7 @@ async fn serve_admin_route(call: &Call<'_>, route: AdminRoute<'_>) -> Result<Res
         AdminRoute::DeclareNodeLost(name) => cluster::declare_node_lost(call, name).await,
         AdminRoute::ActivateNode(name) => cluster::activate_node(call, name).await,
         AdminRoute::RemoveNode(name) => cluster::remove_node(call, name).await,
+        AdminRoute::UpgradeCluster => cluster::upgrade_cluster(call).await,
         AdminRoute::RecoverGroups => cluster::recover_groups(call).await,
         AdminRoute::ListDivergences => divergences::list_divergences(call).await,
         AdminRoute::ResolveDivergence => divergences::resolve_divergence(call).await,

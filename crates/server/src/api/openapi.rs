@@ -43,6 +43,7 @@ use crate::response::{ErrorResponse, JSON_TYPE, Response, build_ok_response};
         cluster::activate_node,
         cluster::remove_node,
         cluster::recover_groups,
+        cluster::upgrade_cluster,
         divergences::list_divergences,
         divergences::resolve_divergence,
         cluster::create_dedication,
