@@ -93,11 +93,14 @@ impl View {
         }
     }
 
-    /// Returns whether a reachable peer has a later map in which this node has other seats, or other occupancies of them.
+    /// Returns whether a reachable peer has a later map in which this node has other seats, or other occupancies of them,
+    /// or which has activated a version that this node has not prepared.
     pub fn has_outdated_seats(&self, peers: &impl PeerObserver) -> bool {
         let (version, own_hash) = (self.state.get_map_version(), self.get_seat_hash(self.node_id));
-        let is_later =
-            |report: &Report| report.map_version > version && report.receiver_seat_hash != own_hash;
+        let is_later = |report: &Report| {
+            (report.map_version > version && report.receiver_seat_hash != own_hash)
+                || report.versions.active > self.state.get_versions().prepared
+        };
         self.state.map.iter().flat_map(|map| &map.nodes).any(|node| peers.test_peer(node.id, is_later))
     }
 
@@ -112,6 +115,7 @@ impl View {
         {
             ReportClass::RolledBack { mark: *mark }
         } else if report.map_version > state.get_map_version()
+            || report.versions > state.get_versions()
             || report.revocation_version > state.revocations.version
             || state.lacks_declarations(&report.declarations)
         {

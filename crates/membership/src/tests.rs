@@ -479,3 +479,19 @@ fn interrupted_restarts_with_two_restored_images_never_fork_the_map() {
     }
     assert!(decision_count > 1000, "decision_count={decision_count}");
 }
+
+#[test]
+fn upgrade_needs_every_node_that_is_not_dead_and_a_majority_of_each_group() {
+    let mut cluster = Cluster::create_cluster();
+    let cases = [("e", None), ("d", None), ("c", Some(UpgradeBlocker::Group(SYSTEM_GROUP)))];
+    for (name, expected_after_death) in cases {
+        let find_blocker = |cluster: &Cluster| {
+            let has_confirmed = |node| cluster.get_name(node) < name;
+            cluster.build_view("a").find_upgrade_blocker(cluster, &cluster.get_map(), has_confirmed)
+        };
+        let node = NodeId::from_name(name);
+        assert_eq!(find_blocker(&cluster), Some(UpgradeBlocker::Nodes(vec![node])));
+        cluster.broadcast_map(cluster.get_map().mark_node_dead(node).unwrap());
+        assert_eq!(find_blocker(&cluster), expected_after_death, "name={name}");
+    }
+}

@@ -19,6 +19,15 @@ pub struct StateUpdate {
     /// That of the sender's map, also if `map` is `None`.
     #[serde(with = "refquorum_types::added_field")]
     pub lineage: Vec<u64>,
+    /// Those of the sender's map, also if `map` is `None`.
+    #[serde(with = "refquorum_types::added_field")]
+    pub versions: Versions,
+}
+
+impl StateUpdate {
+    pub fn get_versions(&self) -> Versions {
+        self.map.as_deref().map(Versions::from_map).unwrap_or_default().max(self.versions)
+    }
 }
 
 impl State {
@@ -32,6 +41,7 @@ impl State {
             revocations: needs_revocations.then(|| self.revocations.clone()),
             declarations: self.declarations.clone(),
             lineage: map.lineage.clone(),
+            versions: Versions::from_map(map),
         })
     }
 
@@ -48,13 +58,8 @@ impl State {
             || update.map.as_ref().is_some_and(|map| self.is_foreign_map(map.cluster_id, &map.lineage))
     }
 
-    /// A recovery from old disks alone can have lower versions. A node adopts its maps once they have been raised again.
-    pub fn is_superseded_by(&self, map: &ClusterMap) -> bool {
-        Versions::from_map(map) >= self.get_versions()
-            && self
-                .map
-                .as_ref()
-                .is_none_or(|own| map.version > own.version && map.lineage.starts_with(&own.lineage))
+    fn is_superseded_by(&self, map: &ClusterMap) -> bool {
+        self.map.as_ref().is_none_or(|own| map.version > own.version && map.lineage.starts_with(&own.lineage))
     }
 
     pub(crate) fn lacks_declarations(&self, declarations: &BTreeSet<Declaration>) -> bool {
@@ -79,6 +84,7 @@ impl State {
         !self.is_foreign_update(update)
             && (update.map.as_ref().is_some_and(|map| self.is_superseded_by(map))
                 || update.revocations.as_ref().is_some_and(|list| self.merge_revocations(list).is_some())
+                || update.get_versions() > self.get_versions()
                 || self.lacks_declarations(&update.declarations))
     }
 
@@ -86,9 +92,16 @@ impl State {
         if !self.needs_update(&update) {
             return;
         }
+        let versions = self.get_versions().max(update.get_versions());
         if let Some(map) = update.map.filter(|map| self.is_superseded_by(map)) {
             tracing::info!(version = map.version, "adopting a cluster map");
             self.adopt_map(node_id, map, random_id);
+        }
+        // The map of a recovery from disks that precede an upgrade is newer, but has lower versions.
+        if let Some(map) =
+            self.map.as_mut().filter(|map| Versions::from_map(map) < versions).map(Arc::make_mut)
+        {
+            (map.prepared_version, map.cluster_version) = (versions.prepared, versions.active);
         }
         if let Some(list) = update.revocations.and_then(|list| self.merge_revocations(&list)) {
             self.revocations = list;

@@ -163,8 +163,8 @@ impl ClusterMap {
         Self { prepared_version: self.prepared_version.max(version), ..self.create_next_version() }
     }
 
-    pub fn activate_prepared_version(&self) -> Self {
-        Self { cluster_version: self.prepared_version, ..self.create_next_version() }
+    pub fn activate_version(&self, version: ClusterVersion) -> Self {
+        Self { cluster_version: self.cluster_version.max(version), ..self.prepare_version(version) }
     }
 
     /// Reverses `dedicate_group`.

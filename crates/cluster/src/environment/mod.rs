@@ -51,6 +51,11 @@ pub trait Environment: Send + Sync {
 
     fn generate_random(&self) -> u64;
 
+    /// Returns the highest version with which this node creates a cluster. A simulated upgrade begins with a lower one.
+    fn get_founding_version(&self) -> refquorum_types::ClusterVersion {
+        refquorum_types::ClusterVersion::NEWEST
+    }
+
     fn spawn_task(&self, executor: Executor, task: BoxFuture<'static, ()>);
 
     fn spawn_blocking(&self, pool: BlockingPool, task: Box<dyn FnOnce() + Send>);

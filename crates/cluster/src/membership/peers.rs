@@ -133,9 +133,9 @@ impl MembershipDriver {
             }
             marks.insert(sender, mark);
         }
-        membership
-            .peer_versions
-            .record_report(sender, (class != ReportClass::ForeignCluster).then_some(&report));
+        let versions =
+            if class == ReportClass::ForeignCluster { Default::default() } else { report.versions };
+        membership.peer_versions.record_report(sender, versions);
         let is_voter = report.can_vote;
         membership.peers.reports.write().insert(sender, (report, class));
         match class {

@@ -103,6 +103,8 @@ impl Membership {
         node_id: NodeId,
     ) -> Result<Self, StartError> {
         let stored_state = load_state(storage)?;
+        // An earlier release stores a map without knowing its versions.
+        storage.raise_format(stored_state.get_versions().prepared)?;
         let mut state = stored_state.clone();
         let (marks, continuity) =
             Marks::begin_run(config, storage, state.identity.storage_id, environment.generate_random())?;

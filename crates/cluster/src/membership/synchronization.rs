@@ -83,9 +83,7 @@ impl Membership {
 impl MembershipDriver {
     pub(crate) async fn adopt_update(self: &Arc<Self>, update: StateUpdate) {
         if self.context.membership.view.load().state.needs_update(&update) {
-            if let Some(map) = &update.map
-                && let Err(error) = self.raise_format(map).await
-            {
+            if let Err(error) = self.raise_format(update.get_versions().prepared).await {
                 return tracing::error!(%error, "cannot raise the disk format for a new cluster map");
             }
             let (node_id, random_id) = (self.context.node_id, self.context.environment.generate_random());

@@ -15,6 +15,7 @@ use crate::{Error, Result};
 
 const TARGET_VERSION: ClusterVersion = ClusterVersion::NEWEST;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The wait for the first report of a node that has just started, or has just adopted a map.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(15);
@@ -42,25 +43,20 @@ impl MembershipDriver {
         Ok(TARGET_VERSION)
     }
 
-    /// Activates a prepared version. It also repeats an upgrade that a recovery has lost, and that a peer still has.
+    /// Activates a prepared version while this node votes in the system group.
     pub(super) async fn run_upgrades(self: Arc<Self>) {
-        let membership = &self.context.membership;
+        let (context, membership) = (&self.context, &self.context.membership);
         let mut view_changes = membership.view_changes.subscribe();
         let is_responsible = |_: &()| {
-            !self.context.has_version(TARGET_VERSION) && membership.get_voting_group(SYSTEM_GROUP).is_some()
+            context.has_prepared_version(TARGET_VERSION)
+                && !context.has_version(TARGET_VERSION)
+                && membership.get_voting_group(SYSTEM_GROUP).is_some()
         };
         loop {
             view_changes.wait_for(is_responsible).await.ok();
-            let result = if self.context.has_prepared_version(TARGET_VERSION) {
-                self.activate_version().await
-            } else if membership.peer_versions.has_prepared_peer(TARGET_VERSION) {
-                self.prepare_version().await
-            } else {
-                Ok(())
-            };
-            if let Err(error) = result {
-                tracing::warn!(%error, "cannot continue the upgrade of the cluster version");
-                tokio::time::sleep(REPORT_TIMEOUT).await;
+            if let Err(error) = self.activate_version().await {
+                tracing::warn!(%error, "cannot activate the prepared cluster version yet");
+                tokio::time::sleep(RETRY_INTERVAL).await;
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
@@ -79,9 +75,10 @@ impl MembershipDriver {
         let view = self.context.membership.get_view();
         if self.find_missing_confirmations(&view).is_none() {
             let is_confirmed = |map: &ClusterMap| {
-                map.version == view.state.get_map_version() && map.cluster_version < map.prepared_version
+                map.version == view.state.get_map_version() && map.cluster_version < TARGET_VERSION
             };
-            self.update_map(|map| Ok(is_confirmed(map).then(|| map.activate_prepared_version()))).await?;
+            self.update_map(|map| Ok(is_confirmed(map).then(|| map.activate_version(TARGET_VERSION))))
+                .await?;
         }
         Ok(())
     }
@@ -140,14 +137,14 @@ impl MembershipDriver {
 
     /// Returns the highest version that this node and the reports of `founders` support.
     pub(super) fn find_common_version(&self, founders: &[NodeId]) -> ClusterVersion {
-        let peers = &self.context.membership.peers;
-        founders.iter().filter_map(|node| peers.get_supported_version(*node)).fold(TARGET_VERSION, Ord::min)
+        let (peers, own_version) =
+            (&self.context.membership.peers, self.context.environment.get_founding_version());
+        founders.iter().filter_map(|node| peers.get_supported_version(*node)).fold(own_version, Ord::min)
     }
 
-    /// Must precede the adoption of `map`.
-    pub(super) async fn raise_format(&self, map: &ClusterMap) -> io::Result<()> {
-        let (view, version) = (self.context.membership.get_view(), map.prepared_version);
-        if version <= view.state.get_versions().prepared || !view.state.is_superseded_by(map) {
+    /// Must precede the adoption of `version` as prepared.
+    pub(super) async fn raise_format(&self, version: ClusterVersion) -> io::Result<()> {
+        if self.context.has_prepared_version(version) {
             return Ok(());
         }
         let storage = self.context.storage.clone();

@@ -1,7 +1,7 @@
 //! Wraps the peer network, so that a node processes a frame, request or response only once it has adopted the
 //! [`Versions`] of its sender, and ignores a sender that an activation has not waited for. See `docs/formats.md`.
 //!
-//! A message has a tag with the versions of its sender, unless its receiver has reported the same ones. A receiver that
+//! A message has a tag with the versions of its sender, until both nodes have sent them in heartbeats. A receiver that
 //! has lost them since its report has also restarted, and learns them from the first heartbeat of the new connection.
 
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode, Uri};
-use refquorum_membership::{Report, Versions, View};
+use refquorum_membership::{Versions, View};
 use refquorum_transport::{
     Body, BoxFuture, Credentials, Frame, Peer, PeerHandler, RequestError, Statistics, TransportError,
 };
@@ -35,8 +35,10 @@ const MAX_WAITING_FRAME_COUNT: usize = 1024;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct PeerState {
+    /// Those of the latest heartbeat from the peer.
     versions: Versions,
-    can_vote: bool,
+    /// Those of the latest heartbeat to the peer.
+    announced_versions: Versions,
 }
 
 /// A copy of the latest reports that the path of every frame can read without a lock.
@@ -44,21 +46,20 @@ struct PeerState {
 pub(super) struct PeerVersions(ArcSwap<BTreeMap<NodeId, PeerState>>);
 
 impl PeerVersions {
-    /// `report` is `None` for a peer of another cluster.
-    pub fn record_report(&self, peer: NodeId, report: Option<&Report>) {
-        let state = report.map(|report| PeerState { versions: report.versions, can_vote: report.can_vote });
-        let state = state.unwrap_or_default();
-        if self.get_state(peer) != state {
+    pub fn record_report(&self, peer: NodeId, versions: Versions) {
+        self.update_state(peer, |state| PeerState { versions, ..state });
+    }
+
+    fn update_state(&self, peer: NodeId, update: impl Fn(PeerState) -> PeerState) {
+        let state = self.get_state(peer);
+        if update(state) != state {
             self.0.rcu(|states| {
                 let mut states = BTreeMap::clone(states);
-                states.insert(peer, state);
+                let state = states.entry(peer).or_default();
+                *state = update(*state);
                 states
             });
         }
-    }
-
-    pub fn has_prepared_peer(&self, version: ClusterVersion) -> bool {
-        self.0.load().values().any(|state| state.versions.prepared >= version)
     }
 
     fn get_state(&self, peer: NodeId) -> PeerState {
@@ -123,9 +124,17 @@ impl Gate {
         self.view.load().state.get_versions()
     }
 
-    /// Returns this node's versions if `peer` may lack them.
+    /// Returns this node's versions if `peer` may lack them, or may not know that this node has them.
     fn select_tag(&self, peer: NodeId) -> Option<Versions> {
-        Some(self.get_versions()).filter(|versions| *versions > self.peers.get_state(peer).versions)
+        let PeerState { versions, announced_versions } = self.peers.get_state(peer);
+        Some(self.get_versions()).filter(|own| *own > versions.min(announced_versions))
+    }
+
+    fn add_frame_tag(&self, receiver: NodeId, header: Bytes) -> Bytes {
+        match self.select_tag(receiver) {
+            Some(tag) => [TAG_MARKER, &encode_value(&tag), &header].concat().into(),
+            None => header,
+        }
     }
 
     /// Returns the versions of `sender` if this node lacks them.
@@ -166,13 +175,14 @@ impl PeerHandler for GatedHandler {
             Some(Ok((tag, remainder))) => (Some(tag), header.slice_ref(remainder)),
             Some(Err(error)) => return tracing::warn!(%sender, %error, "dropped a message"),
         };
-        // A report precedes all frames of its connection. A sender that could not vote then has adopted a map since.
-        let PeerState { versions, can_vote } = self.gate.peers.get_state(sender);
-        let (versions, view) = (versions.max(tag.unwrap_or_default()), self.gate.view.load());
-        if can_vote && view.state.is_fenced_sender(sender, versions) {
+        // A heartbeat precedes all frames of its connection.
+        let versions = tag.unwrap_or_else(|| self.gate.peers.get_state(sender).versions);
+        let view = self.gate.view.load();
+        if view.state.is_fenced_sender(sender, versions) {
             return;
         }
         if versions <= view.state.get_versions() {
+            drop(view);
             return self.inner.handle_frame(sender, header, attachment);
         }
         let Ok(permit) = self.gate.frame_permits.clone().try_acquire_owned() else { return };
@@ -188,7 +198,9 @@ impl PeerHandler for GatedHandler {
     }
 
     fn build_heartbeat(&self, receiver: NodeId) -> Bytes {
-        self.inner.build_heartbeat(receiver)
+        let (announced_versions, payload) = (self.gate.get_versions(), self.inner.build_heartbeat(receiver));
+        self.gate.peers.update_state(receiver, |state| PeerState { announced_versions, ..state });
+        payload
     }
 
     fn handle_heartbeat(&self, sender: NodeId, payload: Bytes) {
@@ -242,9 +254,7 @@ impl PeerNetwork for GatedNetwork {
     }
 
     fn enqueue_frame(&self, receiver: NodeId, mut frame: Frame) -> bool {
-        if let Some(tag) = self.0.select_tag(receiver) {
-            frame.header = [TAG_MARKER, &encode_value(&tag), &frame.header].concat().into();
-        }
+        frame.header = self.0.add_frame_tag(receiver, frame.header);
         self.0.network.enqueue_frame(receiver, frame)
     }
 
@@ -289,3 +299,6 @@ impl PeerNetwork for GatedNetwork {
         shutdown() -> BoxFuture<'_, ()>;
     }
 }
+
+#[cfg(test)]
+mod tests;
