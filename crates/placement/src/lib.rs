@@ -8,6 +8,8 @@ mod creation;
 mod edit;
 mod encoding;
 mod error;
+#[cfg(test)]
+mod golden_tests;
 mod map;
 mod members;
 mod planning;

@@ -10,6 +10,8 @@ mod connector;
 mod drain;
 mod error;
 mod frame;
+#[cfg(test)]
+mod golden_tests;
 mod handler;
 mod link;
 mod liveness;

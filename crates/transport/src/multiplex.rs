@@ -42,6 +42,9 @@ struct RequestHead<'a> {
     headers: Headers<'a>,
 }
 
+#[cfg(test)]
+refquorum_golden::register_type!("request-head", RequestHead<'static>);
+
 #[derive(Serialize, Deserialize)]
 struct ResponseHead<'a> {
     id: u64,
@@ -50,6 +53,9 @@ struct ResponseHead<'a> {
     #[serde(borrow)]
     headers: Headers<'a>,
 }
+
+#[cfg(test)]
+refquorum_golden::register_type!("response-head", ResponseHead<'static>);
 
 fn list_headers(headers: &HeaderMap) -> Headers<'_> {
     headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes())).collect()

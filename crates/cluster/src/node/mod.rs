@@ -1,5 +1,7 @@
 //! Connects the components of a node, and starts and stops them.
 
+#[cfg(test)]
+mod golden_tests;
 mod metrics;
 pub(crate) mod peer;
 

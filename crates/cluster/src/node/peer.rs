@@ -30,6 +30,9 @@ struct Heartbeat {
     has_incomplete_replicas: bool,
 }
 
+#[cfg(test)]
+refquorum_golden::register_type!("heartbeat", Heartbeat);
+
 pub(crate) struct PeerEndpoint(pub Arc<Cluster>);
 
 impl PeerHandler for PeerEndpoint {
@@ -97,3 +100,5 @@ impl PeerHandler for PeerEndpoint {
 
 #[cfg(test)]
 mod mixed_version_tests;
+#[cfg(test)]
+mod upgrade_tests;

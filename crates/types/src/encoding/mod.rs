@@ -23,8 +23,8 @@ pub use self::unknown_fields::UnknownFields;
 const TABLE_MARKER: [u8; 2] = [0x80, 0];
 
 /// The names of the newtype structs through which the field types address the encoder and the decoder.
-const ADDED_FIELD_NAME: &str = "$added";
-const UNKNOWN_FIELDS_NAME: &str = "$unknown";
+pub const ADDED_FIELD_NAME: &str = "$added";
+pub const UNKNOWN_FIELDS_NAME: &str = "$unknown";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct FieldKey {
