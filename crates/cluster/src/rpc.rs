@@ -122,7 +122,11 @@ type Handler = Box<dyn Fn(NodeId, Body) -> BoxFuture<'static, RpcResult<Body>> +
 
 /// The handlers of peer requests, by path.
 #[derive(Default)]
-pub(crate) struct Router(HashMap<&'static str, Handler>);
+pub(crate) struct Router {
+    handlers: HashMap<&'static str, Handler>,
+    #[cfg(test)]
+    pub golden_roots: Vec<refquorum_golden::Root>,
+}
 
 impl Router {
     pub fn add_route<S: Service, F>(
@@ -135,10 +139,15 @@ impl Router {
     {
         let service = service.clone();
         let handler: Handler = Box::new(move |caller, body| Box::pin(serve(service.clone(), caller, body)));
-        assert!(self.0.insert(path, handler).is_none(), "two peer requests have the path {path}");
+        assert!(self.handlers.insert(path, handler).is_none(), "two peer requests have the path {path}");
     }
 
     pub fn add_rpc<R: Rpc>(&mut self, service: &Arc<R::Service>) {
+        #[cfg(test)]
+        self.golden_roots.extend([
+            refquorum_golden::Root::new::<R>(R::PATH, ""),
+            refquorum_golden::Root::new::<R::Response>(R::PATH, ":response"),
+        ]);
         self.add_route(R::PATH, service, |service, caller, body| async move {
             let request: R = decode_value(&body.collect().await?.to_bytes())
                 .map_err(|error| UnsupportedRequest { path: R::PATH.into(), reason: error.to_string() })?;
@@ -153,7 +162,7 @@ impl Router {
         request: Request<Body>,
     ) -> BoxFuture<'static, Response<Body>> {
         let (parts, body) = request.into_parts();
-        let response = self.0.get(parts.uri.path()).map(|handler| handler(caller, body));
+        let response = self.handlers.get(parts.uri.path()).map(|handler| handler(caller, body));
         Box::pin(async move {
             build_response(match response {
                 Some(response) => response.await,

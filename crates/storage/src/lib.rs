@@ -11,6 +11,8 @@ mod engine;
 mod erasure;
 mod error;
 mod format_marker;
+#[cfg(test)]
+mod golden_tests;
 mod health;
 mod index;
 mod log;

@@ -50,6 +50,9 @@ struct Progress {
     audit_version: u8,
 }
 
+#[cfg(test)]
+refquorum_golden::register_type!("audit-progress", Progress);
+
 fn build_findings_key(repository: &RepositoryId) -> Vec<u8> {
     [FINDINGS_KEY_PREFIX, &encode_value(repository)].concat()
 }

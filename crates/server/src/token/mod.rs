@@ -1,6 +1,8 @@
 //! Signed access tokens: `rq1.KEY_ID.CLAIMS.MAC`, with postcard claims and HMAC-SHA-256 in base64url.
 
 mod claims;
+#[cfg(test)]
+mod golden_tests;
 mod scope;
 
 use std::sync::Arc;

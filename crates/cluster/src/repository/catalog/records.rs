@@ -48,6 +48,9 @@ pub(crate) struct CatalogEntry {
     pub has_only_valid_objects: bool,
 }
 
+#[cfg(test)]
+refquorum_golden::register_type!("catalog-entry", CatalogEntry);
+
 /// The value of the root register. It is absent until the first rename, deletion or change of the settings.
 /// Each `nonce` makes a value unique, so that a rewrite fails the renames and undeletions in progress.
 #[derive(Clone, Serialize, Deserialize)]
@@ -68,6 +71,9 @@ pub(super) enum Root {
         nonce: u64,
     },
 }
+
+#[cfg(test)]
+refquorum_golden::register_type!("root", Root);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct RootRecord {

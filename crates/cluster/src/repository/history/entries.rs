@@ -46,6 +46,9 @@ struct StoredEntry {
     purge_count: u128,
 }
 
+#[cfg(test)]
+refquorum_golden::register_type!("history-entry", StoredEntry);
+
 impl HistoryEntry {
     pub fn new(version: u64, oid: Option<ObjectId>, cause: ReplacementCause, time: SystemTime) -> Self {
         let (accept_time, new_oid) = match cause {

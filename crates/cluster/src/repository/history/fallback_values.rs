@@ -42,6 +42,9 @@ struct StoredValue {
     is_released: bool,
 }
 
+#[cfg(test)]
+refquorum_golden::register_type!("fallback-value", StoredValue);
+
 impl FallbackValue {
     fn put_value(&self, batch: &mut StateBatch) {
         let (entry, register) = (encode_entry(&self.entry), self.register.clone());
