@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::harness::*;
+use crate::rolling_upgrade::read_format_version;
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 
@@ -169,6 +170,11 @@ fn opens_a_cluster_of_format_6_that_crashed_during_a_move() {
     check_crash_fixture("format-6-crash", 0);
 }
 
+#[test]
+fn opens_a_cluster_of_release_0_6_0_that_crashed_during_a_move() {
+    check_crash_fixture("release-0-6-0-crash", 0);
+}
+
 fn check_crash_fixture(fixture: &str, expected_upgrade_count: usize) {
     let cluster = start_six_nodes(fixture);
     extract_crash_fixture(&cluster, fixture);
@@ -179,7 +185,12 @@ fn check_crash_fixture(fixture: &str, expected_upgrade_count: usize) {
             cluster.read_log(node_name).matches("upgraded the disk format").count(),
             expected_upgrade_count
         );
+        assert_eq!(read_format_version(&cluster, node_name), 6);
     }
+    assert_eq!(cluster.wait_until_settled(EAST_1)["cluster_version"], 6);
+    cluster.run_admin("cluster upgrade");
+    assert_eq!(CRASHED_NODES.map(|node_name| read_format_version(&cluster, node_name)), [7; 6]);
+    assert_observations(&cluster, fixture, &[FAR_1]);
 }
 
 #[test]

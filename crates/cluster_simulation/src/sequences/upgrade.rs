@@ -1,0 +1,147 @@
+//! Upgrades of a cluster that was created with version 6.
+
+use std::cell::Cell;
+
+use refquorum_types::ClusterVersion;
+
+use super::*;
+use crate::executor::{CONTROL_PROCESS, spawn_task};
+use crate::random::sample_range;
+
+const SCHEDULE_COUNT: u64 = 24;
+
+thread_local! {
+    pub static FOUNDING_VERSION: Cell<ClusterVersion> = const { Cell::new(ClusterVersion::NEWEST) };
+}
+
+async fn upgrade_cluster(machine: &Machine) -> refquorum_cluster::Result<ClusterVersion> {
+    run_command(machine, async |cluster| cluster.membership.upgrade_cluster().await).await
+}
+
+/// Returns whether the running node has version 7 prepared and active. It checks that the disk format covers both.
+async fn read_versions(machine: &Machine) -> Option<(bool, bool)> {
+    let read = run_command(machine, async |cluster| {
+        let context = &cluster.context;
+        let versions =
+            (context.has_prepared_version(ClusterVersion::V7), context.has_version(ClusterVersion::V7));
+        let format = std::fs::read(context.config.data_directory.join("FORMAT"))?["refquorum".len()];
+        assert!(format == 7 || versions == (false, false), "format={format}, versions={versions:?}");
+        Ok(versions)
+    });
+    read.await.ok()
+}
+
+impl Simulation {
+    async fn wait_for_activation(&self) -> Result<(), Violation> {
+        for name in FOUNDER_NAMES {
+            self.wait_for_status(name, "7 is active", |status| status.cluster_version == ClusterVersion::V7)
+                .await?;
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn upgrades_during_random_faults() {
+    FOUNDING_VERSION.set(ClusterVersion::V6);
+    for seed in 0..SCHEDULE_COUNT {
+        let run_steps = async |simulation: &Rc<Simulation>| {
+            let operator = simulation.clone();
+            spawn_task(CONTROL_PROCESS, async move {
+                let Scenario { fault_count, max_fault_interval, .. } = operator.scenario;
+                sleep(sample_range(Duration::ZERO..max_fault_interval * fault_count as u32)).await;
+                loop {
+                    upgrade_cluster(&operator.choose_machine()).await.ok();
+                    read_versions(&operator.choose_machine()).await;
+                    sleep(Duration::from_millis(100)).await;
+                }
+            });
+            simulation.run_steps().await?;
+            simulation.wait_for_activation().await
+        };
+        let is_traced = std::env::var_os("RUST_LOG").is_some();
+        let result = run_simulation(seed, is_traced, Scenario::generate_scenario, run_steps);
+        assert_eq!(result.err().map(|violation| violation.0), None, "seed={seed}");
+    }
+}
+
+#[test]
+fn completes_a_prepared_upgrade_after_a_power_loss() {
+    FOUNDING_VERSION.set(ClusterVersion::V6);
+    run_sequence(&[], 2, async |simulation| {
+        simulation.push_commit("east-1", REPOSITORY, false).await?;
+        let machine = simulation.get_machine("east-1").clone();
+        spawn_task(CONTROL_PROCESS, async move { _ = upgrade_cluster(&machine).await });
+        while read_versions(simulation.get_machine("east-1")).await == Some((false, false)) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert_eq!(read_versions(simulation.get_machine("east-1")).await, Some((true, false)));
+        simulation.apply_to_machines(&FOUNDER_NAMES, Machine::cut_power);
+        simulation.start_nodes(&FOUNDER_NAMES);
+        simulation.wait_for_activation().await
+    });
+}
+
+#[test]
+fn dead_node_neither_votes_nor_coordinates_before_it_has_the_new_version() {
+    FOUNDING_VERSION.set(ClusterVersion::V6);
+    run_sequence(&[], 1, async |simulation| {
+        let dead_machine = simulation.get_machine("west-2");
+        dead_machine.kill_process();
+        simulation.change_node_through("east-1", "west-2", NodeCommand::Replace).await;
+        upgrade_cluster(simulation.get_machine("east-1")).await.unwrap();
+        *simulation.network.blocked_requests.lock() =
+            ["/offer-state", "/fetch-state"].map(|path| (dead_machine.node, path)).into();
+        simulation.start_nodes(&["west-2"]);
+        simulation.apply_to_machines(&["west-1", "far-1"], Machine::kill_process);
+        sleep(REACTION_TIME).await;
+        for name in ["west-2", "east-1"] {
+            let response =
+                simulation.send_call(simulation.get_machine(name), build_listing(REPOSITORY)).await;
+            assert!(!response.is_success(), "name={name}, response={response:?}");
+        }
+        assert_eq!(read_versions(dead_machine).await, Some((false, false)));
+        assert!(!run_command(dead_machine, async |cluster| Ok(cluster.context.is_ready())).await.unwrap());
+        simulation.network.blocked_requests.lock().clear();
+        simulation.push_commit("west-2", REPOSITORY, false).await?;
+        assert_eq!(read_versions(dead_machine).await, Some((true, true)));
+        Ok(())
+    });
+}
+
+#[test]
+fn keeps_the_version_through_a_recovery_from_older_images() {
+    FOUNDING_VERSION.set(ClusterVersion::V6);
+    run_sequence(&[], 1, async |simulation| {
+        let (restored_names, lost_names) = FOUNDER_NAMES.split_at(3);
+        simulation.apply_to_machines(restored_names, Machine::create_image);
+        upgrade_cluster(simulation.get_machine("east-1")).await.unwrap();
+        simulation.record_losses(&simulation.machines, true);
+        simulation.apply_to_machines(lost_names, Machine::kill_process);
+        simulation.recover_from_images(restored_names, lost_names).await;
+        assert_eq!(read_versions(simulation.get_machine("east-1")).await, Some((false, false)));
+        simulation.start_nodes(lost_names);
+        let has_rejoined = |status: &ClusterStatus| {
+            assert_eq!(status.cluster_version, ClusterVersion::V7);
+            !status.lineage.is_empty()
+        };
+        simulation.wait_for_status(lost_names[0], "the node has adopted the recovery", has_rejoined).await?;
+        simulation.wait_for_activation().await
+    });
+}
+
+#[test]
+fn raises_the_format_for_a_map_that_an_earlier_release_has_stored() {
+    FOUNDING_VERSION.set(ClusterVersion::V6);
+    run_sequence(&[], 1, async |simulation| {
+        let machine = simulation.get_machine("east-1");
+        let path = machine.get_data_directory().join("FORMAT");
+        let old_marker = std::fs::read(&path).unwrap();
+        upgrade_cluster(machine).await.unwrap();
+        machine.kill_process();
+        std::fs::write(path, old_marker).unwrap();
+        simulation.settle_cluster().await?;
+        assert_eq!(read_versions(machine).await, Some((true, true)));
+        Ok(())
+    });
+}

@@ -1,0 +1,368 @@
+//! Upgrades from cluster version 6. The ignored tests need release 0.6.0 in `REFQUORUM_TEST_RELEASED_BINARY`.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Instant;
+
+use refquorum_check::history::{Operation, Record, Response, Time, read_history};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::harness::*;
+
+fn get_released_binary() -> String {
+    let path = std::env::var("REFQUORUM_TEST_RELEASED_BINARY").expect("REFQUORUM_TEST_RELEASED_BINARY");
+    std::path::absolute(path).unwrap().to_str().unwrap().into()
+}
+
+fn start_released_cluster(arguments: &[&str]) -> TestCluster {
+    TestCluster::start_private(
+        &[&["--binary", &get_released_binary(), "--set=group_count=8"], arguments].concat(),
+    )
+}
+
+pub fn read_format_version(cluster: &TestCluster, node_name: &str) -> u8 {
+    fs::read(cluster.get_node(node_name).data_directory.join("FORMAT")).unwrap()["refquorum".len()]
+}
+
+fn create_start_command(cluster: &TestCluster, node_name: &str, binary: &str) -> Command {
+    let mut command = cluster.create_admin_command(&format!("dev start {node_name}"));
+    command.args(["--binary", binary]);
+    command
+}
+
+fn start_nodes(cluster: &TestCluster, node_names: &[&str], binary: &str) {
+    node_names.iter().for_each(|name| _ = expect_success(&mut create_start_command(cluster, name, binary)));
+    node_names.iter().for_each(|name| cluster.wait_until_ready(name, TIMEOUT).unwrap());
+}
+
+/// Returns the message of the refusal.
+fn expect_refused_upgrade(cluster: &TestCluster, node_name: &str) -> String {
+    cluster.call_api(node_name, "POST", "cluster/upgrade", &Value::Null).expect_status(422).text
+}
+
+#[track_caller]
+fn assert_version(cluster: &TestCluster, node_names: &[&str], expected: u8) {
+    for node_name in node_names {
+        let status = cluster.call_api(node_name, "GET", "cluster", &Value::Null).expect_json(200);
+        let actual = json!([
+            read_format_version(cluster, node_name),
+            status["prepared_version"],
+            status["cluster_version"]
+        ]);
+        assert_eq!(actual, json!([expected, expected, expected]), "node_name={node_name}");
+    }
+}
+
+/// A run of `refquorum check`, whose clients use every node.
+struct CheckRun<'a> {
+    cluster: &'a TestCluster,
+    process: Child,
+    directory: TempDir,
+    history: BufReader<File>,
+    partial_line: String,
+    /// Precedes time 0 of the history.
+    start_time: Instant,
+    /// The end of the last operation that was read from `history`.
+    last_time: Time,
+    /// The time before which each stopped node was running.
+    stop_times: BTreeMap<&'static str, Time>,
+    /// Each has a node, and the times of its stop and of its readiness.
+    outages: Vec<(&'static str, Time, Time)>,
+}
+
+fn get_history_path(directory: &TempDir) -> PathBuf {
+    directory.path().join("run/history.jsonl")
+}
+
+impl<'a> CheckRun<'a> {
+    fn start_clients(cluster: &'a TestCluster, duration: &str) -> Self {
+        let (directory, start_time) = (create_directory(), Instant::now());
+        let mut command = create_command(&["check", "--seed=1", "--clients-per-node=1", "--ignore-timing"]);
+        command
+            .args(["--retention=14days", "--duration", duration, "--dir"])
+            .arg(directory.path().join("run"));
+        let process =
+            command.arg("--cluster").arg(cluster.get_directory().join("cluster.json")).spawn().unwrap();
+        wait_until("the history exists", || get_history_path(&directory).exists());
+        let history = BufReader::new(File::open(get_history_path(&directory)).unwrap());
+        let (partial_line, last_time, stop_times, outages) = Default::default();
+        let mut run = Self {
+            cluster,
+            process,
+            directory,
+            history,
+            partial_line,
+            start_time,
+            last_time,
+            stop_times,
+            outages,
+        };
+        run.wait_for_writes();
+        run
+    }
+
+    /// Returns an upper bound of the current time of the history.
+    fn get_time(&self) -> Time {
+        self.start_time.elapsed().as_nanos() as Time
+    }
+
+    fn read_operation(&mut self) -> Option<Operation> {
+        loop {
+            self.history.read_line(&mut self.partial_line).unwrap();
+            self.partial_line.strip_suffix('\n')?;
+            match serde_json::from_str(&std::mem::take(&mut self.partial_line)).unwrap() {
+                Record::Operation(operation) => {
+                    self.last_time = operation.end;
+                    return Some(operation);
+                }
+                Record::Healed(_) => panic!("the clients have stopped before the last step"),
+                _ => {}
+            }
+        }
+    }
+
+    /// Waits until each running node has acknowledged a write that began after this call.
+    fn wait_for_writes(&mut self) {
+        let (min_time, mut node_names) = (self.get_time(), NODES.to_vec());
+        node_names.retain(|name| !self.stop_times.contains_key(name));
+        wait_until("each running node has acknowledged a write", || {
+            while let Some(operation) = self.read_operation() {
+                if operation.start > min_time
+                    && !operation.request.is_read()
+                    && operation.response.is_success()
+                {
+                    node_names.retain(|name| *name != operation.node);
+                }
+            }
+            node_names.is_empty()
+        });
+    }
+
+    fn stop_node(&mut self, node_name: &'static str, signal: &str) {
+        while self.read_operation().is_some() {}
+        self.stop_times.insert(node_name, self.last_time);
+        send_signal(
+            self.cluster.read_description().unwrap().get_node(node_name).unwrap().pid.unwrap(),
+            signal,
+        );
+        self.cluster.wait_until_stopped(node_name);
+    }
+
+    fn start_node(&mut self, node_name: &'static str, binary: &str) {
+        start_nodes(self.cluster, &[node_name], binary);
+        self.outages.push((node_name, self.stop_times.remove(node_name).unwrap(), self.get_time()));
+        self.wait_for_writes();
+    }
+
+    fn replace_binary(&mut self, node_name: &'static str, signal: &str, binary: &str) {
+        self.stop_node(node_name, signal);
+        self.start_node(node_name, binary);
+    }
+
+    /// Checks the guarantees, and that only requests to a stopped node, and erasures on one, have failed.
+    fn assert_success(mut self) {
+        self.wait_for_writes();
+        assert!(self.process.wait().unwrap().success(), "`refquorum check` has found a violation");
+        let is_unexcused_failure = |operation: &Operation| {
+            let overlaps_outage = |(node_name, start, end): &(&str, Time, Time)| {
+                let is_called =
+                    operation.second_node.iter().chain([&operation.node]).any(|name| name == node_name);
+                let is_unerased = matches!(&operation.response, Response::Unknown(text)
+                    if text.split_once("are not erased from").is_some_and(|(_, names)| names.contains(node_name)));
+                (is_called || is_unerased) && (operation.end >= *start && operation.start <= *end)
+            };
+            let is_answered =
+                operation.response.is_success() || matches!(operation.response, Response::Rejected(..));
+            !is_answered && !self.outages.iter().any(overlaps_outage)
+        };
+        let mut failures = read_history(&get_history_path(&self.directory)).unwrap();
+        failures.retain(
+            |record| matches!(record, Record::Operation(operation) if is_unexcused_failure(operation)),
+        );
+        let examples = &failures[..failures.len().min(10)];
+        assert_eq!(failures.len(), 0, "outages={:?}, examples={examples:?}", self.outages);
+    }
+}
+
+impl Drop for CheckRun<'_> {
+    fn drop(&mut self) {
+        self.cluster.print_logs_on_panic();
+        self.process.kill().and_then(|()| self.process.wait()).ok();
+    }
+}
+
+#[test]
+fn creates_a_cluster_with_the_newest_version() {
+    let cluster = TestCluster::get_shared();
+    assert_version(&cluster, &NODES, 7);
+    assert_eq!(cluster.read_node_status(EAST_1, EAST_1)["version"], env!("CARGO_PKG_VERSION"));
+    assert_eq!(cluster.run_admin("cluster upgrade"), "cluster version 7 is active");
+    assert_contains(&cluster.run_admin("cluster status"), "cluster version 7,");
+    let token = &cluster.create_remote().issue_token(&[], 3600).token.clone();
+    cluster.call_api_with_token(token, EAST_1, "POST", "cluster/upgrade", &Value::Null).expect_status(403);
+    for (binary, expected) in [(EXECUTABLE, "east-1 is running"), ("absent", "No such file")] {
+        assert_contains(&expect_failure(&mut create_start_command(&cluster, EAST_1, binary)), expected);
+    }
+}
+
+#[test]
+#[ignore = "needs REFQUORUM_TEST_RELEASED_BINARY"]
+fn upgrades_node_by_node_without_a_failed_request() {
+    let cluster = start_released_cluster(&[]);
+    let mut run = CheckRun::start_clients(&cluster, "40s");
+    for node_name in [EAST_1, WEST_1, FAR_1] {
+        run.replace_binary(node_name, "TERM", EXECUTABLE);
+    }
+    let message = expect_refused_upgrade(&cluster, EAST_1);
+    assert_contains(&message, "dead: east-2 runs an older release, west-2 runs an older release\"");
+    let versions = [FAR_1, WEST_2].map(|name| cluster.read_node_status(EAST_1, name)["version"].take());
+    assert_eq!(json!(versions), json!([env!("CARGO_PKG_VERSION"), null]));
+    // Each release changes a map that the other has written.
+    for node_name in [EAST_1, EAST_2, EAST_1] {
+        cluster.call_api(node_name, "POST", "cluster/nodes/far-1/activate", &Value::Null).expect_status(200);
+    }
+    for node_name in [EAST_2, WEST_2] {
+        run.replace_binary(node_name, "TERM", EXECUTABLE);
+    }
+    assert_version(&cluster, &NODES, 6);
+    run.replace_binary(EAST_1, "TERM", &get_released_binary());
+    assert_contains(&expect_refused_upgrade(&cluster, FAR_1), "east-1 runs an older release");
+    assert_contains(&cluster.run_admin("cluster status"), "cluster version 6,");
+    run.replace_binary(EAST_1, "TERM", EXECUTABLE);
+    cluster.run_admin("cluster upgrade");
+    assert_version(&cluster, &NODES, 7);
+
+    run.stop_node(WEST_1, "TERM");
+    let mut command = Command::new(get_released_binary());
+    let output = expect_failure(command.args(["node", "--config"]).arg(cluster.get_config_file(WEST_1)));
+    assert_contains(&output, "has format version 7");
+    run.start_node(WEST_1, EXECUTABLE);
+    run.assert_success();
+}
+
+#[test]
+#[ignore = "needs REFQUORUM_TEST_RELEASED_BINARY"]
+fn upgrades_killed_nodes_beside_a_dead_one() {
+    let cluster = start_released_cluster(&[]);
+    let (remote, mut run) = (cluster.create_remote(), CheckRun::start_clients(&cluster, "40s"));
+    run.stop_node(WEST_2, "KILL");
+    let running_names = [EAST_1, EAST_2, WEST_1, FAR_1];
+    running_names.into_iter().for_each(|name| run.replace_binary(name, "KILL", EXECUTABLE));
+    assert_contains(&expect_refused_upgrade(&cluster, EAST_1), "dead: west-2 is unreachable\"");
+    cluster.run_admin("cluster replace west-2 --no-wait");
+    cluster.run_admin("cluster upgrade");
+    assert_version(&cluster, &running_names, 7);
+
+    cluster.start_node(WEST_2).unwrap();
+    wait_until("the peers refuse protocol 6", || {
+        cluster.read_log(WEST_2).contains("speaks none of this node's")
+    });
+    wait_until("the node listens", || cluster.send_request(WEST_2, "GET", "/healthz", &[], &[]).is_ok());
+    remote.send_get(WEST_2, "/refs").expect_status(503);
+    cluster.kill_nodes(&[WEST_2]);
+    assert_eq!(read_format_version(&cluster, WEST_2), 6);
+    run.start_node(WEST_2, EXECUTABLE);
+    assert_version(&cluster, &NODES, 7);
+    run.assert_success();
+}
+
+/// The round trips separate the steps.
+const SLOW_NETWORK: [&str; 2] = ["--near-rtt=20ms", "--far-rtt=100ms"];
+
+fn spawn_upgrade(cluster: &TestCluster) -> Child {
+    let mut command = create_command(&["cluster", "upgrade", "--url", &cluster.get_node(EAST_1).url]);
+    command.env("REFQUORUM_TOKEN", &cluster.description.admin_token).stdout(Stdio::null()).spawn().unwrap()
+}
+
+/// Returns a cluster of version 6 whose nodes all run this release.
+fn start_upgradable_cluster(arguments: &[&str]) -> TestCluster {
+    let cluster = start_released_cluster(arguments);
+    cluster.kill_nodes(&NODES);
+    start_nodes(&cluster, &NODES, EXECUTABLE);
+    cluster
+}
+
+fn read_cluster_version(cluster: &TestCluster, node_name: &str) -> Value {
+    cluster.wait_until_settled(node_name)["cluster_version"].take()
+}
+
+#[test]
+#[ignore = "needs REFQUORUM_TEST_RELEASED_BINARY"]
+fn completes_an_upgrade_whose_node_is_killed_after_any_step() {
+    // The first map is that of the founding, the second is prepared, and the third is active.
+    for (observed_name, map_count) in [(EAST_1, 2), (FAR_1, 2), (EAST_2, 3)] {
+        let cluster = start_upgradable_cluster(&SLOW_NETWORK);
+        let mut run = CheckRun::start_clients(&cluster, "20s");
+        let mut command = spawn_upgrade(&cluster);
+        wait_until("the step has begun", || {
+            cluster.read_log(observed_name).matches("adopting a cluster map").count() >= map_count
+        });
+        command.kill().and_then(|()| command.wait()).unwrap();
+        run.stop_node(EAST_1, "KILL");
+        run.wait_for_writes();
+        run.start_node(EAST_1, EXECUTABLE);
+        wait_until("version 7 is active", || read_cluster_version(&cluster, EAST_1) == 7);
+        assert_version(&cluster, &NODES, 7);
+        run.assert_success();
+    }
+}
+
+fn copy_directory(source: &Path, destination: &Path) {
+    fs::remove_dir_all(destination).unwrap();
+    expect_success(Command::new("cp").arg("--archive").args([source, destination]));
+}
+
+#[test]
+#[ignore = "needs REFQUORUM_TEST_RELEASED_BINARY"]
+fn raises_the_format_of_disconnected_restored_and_erased_nodes() {
+    let (cluster, image) = (start_released_cluster(&[]), create_directory());
+    let workload = Workload::create_repositories(&cluster, 2);
+    let machine_directory = cluster.get_node(WEST_1).data_directory.parent().unwrap();
+    cluster.kill_nodes(&NODES[..4]);
+    copy_directory(machine_directory, image.path());
+    start_nodes(&cluster, &NODES[..4], EXECUTABLE);
+    // This node is dead in the map, but is connected and runs the release.
+    cluster.run_admin("cluster replace far-1 --no-wait");
+    workload.push_commit(0, FAR_1).unwrap();
+    cluster.run_admin("cluster upgrade");
+    workload.remotes[0].send_get(FAR_1, "/refs").expect_status(503);
+    workload.push_commit(0, EAST_1).unwrap();
+    cluster.kill_nodes(&[FAR_1]);
+    start_nodes(&cluster, &[FAR_1], EXECUTABLE);
+
+    cluster.kill_nodes(&NODES);
+    copy_directory(image.path(), machine_directory);
+    assert_eq!(read_format_version(&cluster, WEST_1), 6);
+    cluster.erase_nodes(&[EAST_2]);
+    NODES.iter().for_each(|name| cluster.reboot_node(name).unwrap());
+    cluster.restart_nodes(&NODES);
+    assert_version(&cluster, &NODES, 7);
+    workload.assert_complete(WEST_1);
+}
+
+#[test]
+#[ignore = "needs REFQUORUM_TEST_RELEASED_BINARY"]
+fn creates_a_cluster_of_version_6_if_one_founder_runs_the_release() {
+    for released_name in [EAST_1, FAR_1] {
+        let cluster = TestCluster::start_private(&["--set=group_count=8"]);
+        cluster.erase_nodes(&NODES);
+        for node_name in NODES {
+            let binary = if node_name == released_name { get_released_binary() } else { EXECUTABLE.into() };
+            let config_file = cluster.get_config_file(node_name);
+            fs::remove_file(config_file.with_file_name(format!("{node_name}.mark"))).unwrap();
+            expect_success(Command::new(&binary).args(["init", "--config"]).arg(config_file));
+            cluster.start_node_from(node_name, Path::new(&binary)).unwrap();
+        }
+        expect_success(create_command(&["create-cluster", "--config"]).arg(cluster.get_config_file(EAST_1)));
+        cluster.restart_nodes(&NODES);
+        assert_version(&cluster, &[EAST_2, WEST_1, WEST_2], 6);
+        cluster.kill_nodes(&[released_name]);
+        start_nodes(&cluster, &[released_name], EXECUTABLE);
+        cluster.run_admin("cluster upgrade");
+        assert_version(&cluster, &NODES, 7);
+    }
+}
