@@ -59,6 +59,7 @@ mod request_resources;
 mod restored_revocations;
 mod revocation;
 mod rolling_restart;
+mod rolling_upgrade;
 mod seat_copies;
 mod slow_peers;
 mod smart_http;

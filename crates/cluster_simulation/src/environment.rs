@@ -89,6 +89,11 @@ impl Environment for SimulatedEnvironment {
         spawn_task(get_current_process(), task);
     }
 
+    #[cfg(test)]
+    fn get_founding_version(&self) -> refquorum_types::ClusterVersion {
+        crate::sequences::upgrade::FOUNDING_VERSION.get()
+    }
+
     fn spawn_blocking(&self, _pool: BlockingPool, task: Box<dyn FnOnce() + Send>) {
         self.spawn_coroutine(task);
     }

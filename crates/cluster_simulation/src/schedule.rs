@@ -86,7 +86,7 @@ pub fn build_listing(repository: &str) -> Call {
 }
 
 impl Simulation {
-    async fn run_steps(self: &Rc<Self>) -> Result<(), Violation> {
+    pub async fn run_steps(self: &Rc<Self>) -> Result<(), Violation> {
         spawn_task(CONTROL_PROCESS, self.clone().run_service_manager());
         (0..self.scenario.client_count).for_each(|_| spawn_task(CONTROL_PROCESS, self.clone().run_client()));
         self.create_cluster();

@@ -7,6 +7,7 @@ mod declarations;
 mod purges;
 mod recovery;
 mod seats;
+pub mod upgrade;
 
 use std::rc::Rc;
 use std::time::Duration;

@@ -4,7 +4,7 @@ use super::*;
 
 impl Simulation {
     /// Restores `names` from their only images, and recovers their groups without the nodes that are cut off.
-    async fn recover_from_images(&self, names: &[&'static str], lost_names: &'static [&str]) {
+    pub(super) async fn recover_from_images(&self, names: &[&'static str], lost_names: &'static [&str]) {
         self.record_losses(&self.machines, true);
         self.apply_to_machines(names, |machine| machine.restore_random_image(Scope::DataDirectory));
         self.start_nodes(names);
