@@ -38,9 +38,12 @@ impl MembershipDriver {
                 else {
                     return Ok(());
                 };
-                self.update_map(|current| Ok((current.version == map.version).then(|| next.clone())))
-                    .await
-                    .map(drop)
+                // The read of the register can wait for a majority, which the return of a node that `next` marks dead provides.
+                let is_valid = |current: &ClusterMap| {
+                    current.version == map.version
+                        && !unresponsive_since.keys().any(|node| self.context.is_node_responsive(*node))
+                };
+                self.update_map(|current| Ok(is_valid(current).then(|| next.clone()))).await.map(drop)
             };
             if let Err(error) = step.await {
                 tracing::warn!(%error, "cannot commit a rebalancing step");
