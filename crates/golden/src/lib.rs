@@ -22,11 +22,13 @@ use crate::generator::{Step, Trace};
 const FILE_NAME: &str = "golden.hex";
 const APPEND_VARIABLE: &str = "REFQUORUM_APPEND_GOLDEN";
 
+type EncodingResult = Result<Vec<u8>, Box<dyn std::error::Error>>;
+
 /// A type that is stored or sent as a whole value.
 #[derive(Clone, Copy)]
 pub struct Root {
     name: [&'static str; 2],
-    encode_sample: fn(&mut Trace) -> Result<Vec<u8>, Box<dyn std::error::Error>>,
+    encode_sample: fn(&mut Trace) -> EncodingResult,
 }
 
 inventory::collect!(Root);

@@ -146,8 +146,8 @@ impl ClusterMap {
             salvage_nodes: BTreeSet::new(),
             bypass_version: 0,
             lineage: Vec::new(),
-            cluster_version: ClusterVersion::NEWEST,
-            prepared_version: ClusterVersion::NEWEST,
+            cluster_version: ClusterVersion::default(),
+            prepared_version: ClusterVersion::default(),
             node_indexes,
             unknown_fields: UnknownFields::default(),
         };

@@ -180,16 +180,16 @@ impl MembershipDriver {
 
     async fn build_initial_map(&self) -> Result<ClusterMap, PlacementError> {
         let context = self.context.clone();
-        self.context.run_blocking(move || build_initial_map(&context.config)).await
+        let mut map = self.context.run_blocking(move || build_initial_map(&context.config)).await?;
+        let version = self.find_common_version(&map);
+        (map.prepared_version, map.cluster_version) = (version, version);
+        Ok(map)
     }
 
     async fn create_cluster(self: &Arc<Self>) -> RpcResult<()> {
-        let (mut map, cluster_id) =
-            (self.build_initial_map().await?, self.context.environment.generate_random());
+        let (map, cluster_id) = (self.build_initial_map().await?, self.context.environment.generate_random());
         let (nodes, settings_hash): (Vec<_>, _) =
             (map.nodes.iter().map(|node| node.id).collect(), map.cluster_id);
-        let version = self.find_common_version(&nodes);
-        (map.prepared_version, map.cluster_version) = (version, version);
         let promises =
             nodes.iter().map(|node| self.call_node(*node, PromiseFounding { cluster_id, settings_hash }));
         let storage_ids = try_join_all(promises).await?;

@@ -135,11 +135,11 @@ impl MembershipDriver {
         Err(Error::OutcomeUnknown(format!("cluster_version={TARGET_VERSION} is {detail}")))
     }
 
-    /// Returns the highest version that this node and the reports of `founders` support.
-    pub(super) fn find_common_version(&self, founders: &[NodeId]) -> ClusterVersion {
+    /// Returns the highest version that this node and the reports of the founders in `map` support.
+    pub(super) fn find_common_version(&self, map: &ClusterMap) -> ClusterVersion {
         let (peers, own_version) =
             (&self.context.membership.peers, self.context.environment.get_founding_version());
-        founders.iter().filter_map(|node| peers.get_supported_version(*node)).fold(own_version, Ord::min)
+        map.nodes.iter().filter_map(|node| peers.get_supported_version(node.id)).fold(own_version, Ord::min)
     }
 
     /// Must precede the adoption of `version` as prepared.
