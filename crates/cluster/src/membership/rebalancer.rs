@@ -13,6 +13,7 @@ use refquorum_types::{GroupId, NodeId, RepositoryId};
 use tokio::time::Instant;
 
 use super::MembershipDriver;
+use crate::Credential;
 
 const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -43,7 +44,9 @@ impl MembershipDriver {
                     current.version == map.version
                         && !unresponsive_since.keys().any(|node| self.context.is_node_responsive(*node))
                 };
-                self.update_map(|current| Ok(is_valid(current).then(|| next.clone()))).await.map(drop)
+                self.update_map(Credential::for_node(), |current| Ok(is_valid(current).then(|| next.clone())))
+                    .await
+                    .map(drop)
             };
             if let Err(error) = step.await {
                 tracing::warn!(%error, "cannot commit a rebalancing step");

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::MembershipDriver;
 use crate::environment::BlockingPool;
-use crate::{Error, Result};
+use crate::{Credential, Error, Result};
 
 const TARGET_VERSION: ClusterVersion = ClusterVersion::NEWEST;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -34,10 +34,10 @@ async fn poll_check(timeout: Duration, check: impl Fn() -> Result<()>) -> Result
 impl MembershipDriver {
     /// Returns the newest version once every responsive node has it active. After an unknown outcome, the voters of the
     /// system group complete the upgrade.
-    pub async fn upgrade_cluster(self: &Arc<Self>) -> Result<ClusterVersion> {
+    pub async fn upgrade_cluster(self: &Arc<Self>, credential: Credential) -> Result<ClusterVersion> {
         if self.context.require_map()?.prepared_version < TARGET_VERSION {
             poll_check(REPORT_TIMEOUT, || self.check_support(&*self.context.require_map()?)).await?;
-            self.prepare_version().await?;
+            self.prepare_version(credential).await?;
         }
         poll_check(ACTIVATION_TIMEOUT, || self.check_completion()).await?;
         Ok(TARGET_VERSION)
@@ -62,12 +62,12 @@ impl MembershipDriver {
         }
     }
 
-    async fn prepare_version(self: &Arc<Self>) -> Result<()> {
+    async fn prepare_version(self: &Arc<Self>, credential: Credential) -> Result<()> {
         let edit = |map: &ClusterMap| match map.prepared_version < TARGET_VERSION {
             true => self.check_support(map).map(|()| Some(map.prepare_version(TARGET_VERSION))),
             false => Ok(None),
         };
-        self.update_map(edit).await.map(drop)
+        self.update_map(credential, edit).await.map(drop)
     }
 
     /// The confirmations count only for the map of the same view, because its dead nodes are those that the voters fence.
@@ -77,8 +77,10 @@ impl MembershipDriver {
             let is_confirmed = |map: &ClusterMap| {
                 map.version == view.state.get_map_version() && map.cluster_version < TARGET_VERSION
             };
-            self.update_map(|map| Ok(is_confirmed(map).then(|| map.activate_version(TARGET_VERSION))))
-                .await?;
+            self.update_map(Credential::for_node(), |map| {
+                Ok(is_confirmed(map).then(|| map.activate_version(TARGET_VERSION)))
+            })
+            .await?;
         }
         Ok(())
     }

@@ -16,7 +16,7 @@ use crate::object_transfer::fetch::PackRequest;
 use crate::replica_host::frames::Envelope;
 use crate::repository::receipt_archive::ArchiveEntry;
 use crate::test_node::TestNode;
-use crate::{Receipt, UnclonableRef};
+use crate::{Credential, Receipt, UnclonableRef};
 
 register_type!("envelope", Envelope);
 register_type!("attachment", PackManifest);
@@ -41,6 +41,7 @@ register_type!("archived-receipt", ArchiveEntry);
 register_type!("audit-findings", Vec<UnclonableRef>);
 register_type!("unattributed-write", (RefName, u64));
 register_type!("checked-group", (GroupId, Epoch));
+register_type!("credential", Credential);
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn matches_golden_bytes() {

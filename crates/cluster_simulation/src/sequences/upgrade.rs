@@ -15,7 +15,8 @@ thread_local! {
 }
 
 async fn upgrade_cluster(machine: &Machine) -> refquorum_cluster::Result<ClusterVersion> {
-    run_command(machine, async |cluster| cluster.membership.upgrade_cluster().await).await
+    run_command(machine, async |cluster| cluster.membership.upgrade_cluster(Credential::for_node()).await)
+        .await
 }
 
 /// Returns whether the running node has version 7 prepared and active. It checks that the disk format covers both.
