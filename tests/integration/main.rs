@@ -63,6 +63,7 @@ mod restored_revocations;
 mod resumed_snapshots;
 mod revocation;
 mod rolling_restart;
+mod rolling_upgrade;
 mod seat_copies;
 mod slow_peers;
 mod smart_http;

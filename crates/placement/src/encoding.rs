@@ -41,6 +41,8 @@ pub(crate) struct EncodedMap {
     cluster_version: ClusterVersion,
     #[serde(with = "refquorum_types::added_field")]
     previous_generations: BTreeMap<GroupId, u64>,
+    #[serde(with = "refquorum_types::added_field")]
+    prepared_version: ClusterVersion,
     unknown_fields: UnknownFields,
 }
 
@@ -111,6 +113,7 @@ impl From<ClusterMap> for EncodedMap {
             lineage: map.lineage,
             withdrawal_counts: map.withdrawal_counts,
             cluster_version: map.cluster_version,
+            prepared_version: map.prepared_version,
             unknown_fields: map.unknown_fields,
         }
     }
@@ -173,6 +176,7 @@ impl TryFrom<EncodedMap> for ClusterMap {
         map.lineage = encoded.lineage;
         map.withdrawal_counts = encoded.withdrawal_counts;
         map.cluster_version = encoded.cluster_version;
+        map.prepared_version = encoded.prepared_version;
         map.unknown_fields = encoded.unknown_fields;
         Ok(map)
     }

@@ -28,6 +28,9 @@ pub(super) struct SettledTime {
     remaining_duration: Duration,
 }
 
+#[cfg(test)]
+refquorum_golden::register_type!("settled-time", SettledTime);
+
 impl SettledTime {
     fn start_window(time: SystemTime, settled_time: Option<SystemTime>) -> Self {
         let remaining_duration = if settled_time.is_some() { WINDOW_DURATION } else { FIRST_WINDOW_DURATION };

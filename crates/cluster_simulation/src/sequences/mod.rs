@@ -11,6 +11,7 @@ mod renames;
 mod retention;
 mod seats;
 mod tokens;
+pub mod upgrade;
 
 use std::rc::Rc;
 use std::time::Duration;
