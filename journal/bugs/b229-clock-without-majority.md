@@ -1,4 +1,4 @@
-# B229: a wrong clock that no majority contradicts dates tokens (open)
+# B229: a wrong clock that no majority contradicts dates tokens
 
 - **Finder:** an independent tester (a model). A model reproduced it.
 - **Symptoms:**
@@ -7,8 +7,9 @@
      Two of four that are behind accept expired tokens.
 - **Cause:** the node cannot tell these states from ones in which its clock is correct.
 - **Attempt:** [B227](b227-expired-token-before-next-measurement.md) and [B228](b228-two-of-four-clocks-expire-tokens.md) refuse a token that has expired only by the local clock or by the times of two peers. Both scripts still fail with them.
-- **Not built:**
+- **Not built in version 6:**
   - Refusing all tokens without a measurement would stop the status and the recovery, which must work without a majority.
   - Checking a push again after its barrier would reject an upload that began in time. Subtracting the duration of the upload fails if a suspension interrupts it.
   - With two clocks against two, the nodes cannot tell which pair is correct. Refusing whatever depends on that would make one wrong time server and one stopped node an outage of the correct nodes too.
-- **Scripts:** `tests/known_bugs/known/starting_node_accepts_expired_token.py` and `two_of_four_clocks_date_token_late.py`.
+- **Fix:** from cluster version 7 on, [three fresh clocks](../fresh-clocks.md) decide.
+- **Tests:** `tests/integration/token_clocks.rs`.
