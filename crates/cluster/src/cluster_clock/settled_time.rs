@@ -104,6 +104,7 @@ impl NodeContext {
 mod tests {
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
+    use refquorum_membership::Revocations;
 
     use super::*;
 
@@ -136,5 +137,47 @@ mod tests {
             }
             assert!(run_steps(Duration::ZERO, 2 * STEPS_PER_WINDOW + 2, [Duration::ZERO; 2]), "seed={seed}");
         }
+    }
+
+    /// The clocks are correct for `correct_step_count` steps, and then 30 days ahead for `jump_step_count` steps.
+    /// One token is revoked before the jump, and one at its end.
+    fn check_tokens_after_jump(correct_step_count: u64, jump_step_count: u64) {
+        const START_SECONDS: u64 = 1_800_000_000;
+        const JUMP_SECONDS: u64 = 30 * 24 * 3600;
+        let read_clock = |index: u64| {
+            let error = if index < correct_step_count { 0 } else { JUMP_SECONDS };
+            SystemTime::UNIX_EPOCH + Duration::from_secs(START_SECONDS + index * STEP.as_secs() + error)
+        };
+        let mut state = SettledTime::start_window(read_clock(0), None);
+        for index in 1..correct_step_count + jump_step_count {
+            state = state.add_measurement(STEP, read_clock(index));
+        }
+        let [now, pruning_time] = [state.measured_time, state.get_time().unwrap()]
+            .map(|time| time.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_secs());
+        let ([early_id, late_id, valid_id], expires_at) = ([1, 2, 3], START_SECONDS + JUMP_SECONDS / 2);
+        let list = Revocations::from_tokens(&[(early_id, expires_at)]);
+        let list = list.build_next_version(&list, [(late_id, now + 1)], now, pruning_time, 0, false);
+        let list = list.unwrap().unwrap();
+        assert!(list.contains_token(early_id, expires_at) && list.contains_token(late_id, now + 1));
+        assert!(!list.contains_token(valid_id, expires_at), "the pruned list revokes a valid token");
+    }
+
+    #[test]
+    fn keeps_valid_tokens_after_a_jump_of_one_window() {
+        check_tokens_after_jump(5, STEPS_PER_WINDOW);
+    }
+
+    /// Shows the open bug B271.
+    #[test]
+    #[should_panic(expected = "the pruned list revokes a valid token")]
+    fn keeps_valid_tokens_after_a_jump_of_two_windows() {
+        check_tokens_after_jump(5, 2 * STEPS_PER_WINDOW);
+    }
+
+    /// Shows the open bug B271.
+    #[test]
+    #[should_panic(expected = "the pruned list revokes a valid token")]
+    fn keeps_valid_tokens_after_a_jump_throughout_the_first_window() {
+        check_tokens_after_jump(0, 5);
     }
 }
