@@ -18,7 +18,7 @@ fn get_released_binary() -> String {
     std::path::absolute(path).unwrap().to_str().unwrap().into()
 }
 
-fn start_released_cluster(arguments: &[&str]) -> TestCluster {
+pub fn start_released_cluster(arguments: &[&str]) -> TestCluster {
     TestCluster::start_private(
         &[&["--binary", &get_released_binary(), "--set=group_count=8"], arguments].concat(),
     )

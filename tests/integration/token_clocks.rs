@@ -6,6 +6,7 @@ use refquorum_config::TokenKeys;
 use serde_json::{Value, json};
 
 use crate::harness::*;
+use crate::rolling_upgrade::start_released_cluster;
 
 const SMALL_CLUSTER: &[&str] = &["--set", "group_count=8"];
 const OFFSET_SECONDS: i64 = 3 * 3600;
@@ -129,4 +130,43 @@ fn starting_node_whose_clock_is_behind_accepts_no_expired_token() {
     wait_until("west-1 serves its status", || !cluster.read_node_status(WEST_1, WEST_1).is_null());
     let response = cluster.call_api_with_token(&agent.token, WEST_1, "GET", "cluster", &Value::Null);
     assert_contains(&response.expect_status(503).text, "behind the time before its start");
+}
+
+/// One of the six nodes has no replica, and proxies its requests.
+#[test]
+#[ignore = "needs REFQUORUM_TEST_RELEASED_BINARY"]
+fn keeps_the_validity_of_tokens_beside_the_release_and_across_the_upgrade() {
+    let cluster = start_released_cluster(&["--sites", "east=3,west=2,far=1"]);
+    let (remote, node_names) = (cluster.create_remote(), [&["east-3"][..], &NODES].concat());
+    let oid = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "1"));
+    let (mut agents, mut ref_count) = (Vec::new(), 0);
+    let mut check_tokens = || {
+        node_names.iter().for_each(|node_name| _ = remote.wait_for_refs(node_name));
+        let [valid, revoked, expired] = [3600, 3600, 1].map(|ttl| remote.issue_token(&["refs/*"], ttl));
+        cluster
+            .call_api(EAST_1, "POST", "tokens/revoke", &json!({"token": revoked.token}))
+            .expect_status(204);
+        wait_until_expired(&expired);
+        agents.extend([(valid, 200), (revoked, 401), (expired, 401)]);
+        for (agent, expected_status) in &agents {
+            for node_name in &node_names {
+                ref_count += 1;
+                let name = format!("refs/heads/{ref_count}");
+                agent.send_get(node_name, "").expect_status(*expected_status);
+                agent.update_refs(node_name, &[(&name, None, Some(&oid))]).expect_status(*expected_status);
+            }
+        }
+    };
+    check_tokens();
+    let mut nodes = Vec::new();
+    for replaced_names in node_names.chunks(3) {
+        nodes.extend(replaced_names.iter().map(|name| PreloadedNode::replace_process(&cluster, name)));
+        check_tokens();
+    }
+    cluster.call_api(EAST_1, "POST", "cluster/upgrade", &Value::Null).expect_status(200);
+    check_tokens();
+    for offset_seconds in [OFFSET_SECONDS, -OFFSET_SECONDS] {
+        nodes[..3].iter().for_each(|eastern_node| eastern_node.set_clock_offset(offset_seconds));
+        check_tokens();
+    }
 }
