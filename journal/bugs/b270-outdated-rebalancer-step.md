@@ -1,4 +1,4 @@
-# A rebalancer step that waits for a majority
+# B270: a rebalancer step that waits for a majority
 
 `pending_declaration_is_visible_until_its_node_returns` failed on seed 1 after an unrelated change had shifted the timing.
 The rebalancer had planned to commit a pending declaration while group 0 had two voters. Its read of the map's register waited
