@@ -34,3 +34,6 @@ the last adoption of the active map.
 - *Raising `FORMAT` before each adoption suffices.* A running node of 0.6.0 that was marked dead stored the prepared map with
   its unknown fields. The new binary then had nothing to adopt, and ran version 7 on format 6. A start now raises it too.
 - *No request fails while a node restarts.* A purge does, with 504, because it must erase the bytes on every replica.
+- *A node that has reported version 7 keeps it.* After a restore from an older image, a request could reach it before the first
+  heartbeat, without a tag, and so store data of version 7 under format 6. A review found this by reading the code. A request to
+  an unresponsive node now always has a tag.

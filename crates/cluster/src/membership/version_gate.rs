@@ -130,6 +130,16 @@ impl Gate {
         Some(self.get_versions()).filter(|own| *own > versions.min(announced_versions))
     }
 
+    /// No heartbeat precedes a request on its connection. It therefore also has a tag if this node may have missed an
+    /// upgrade, or if `receiver` may have restarted from an older disk since its last report.
+    fn select_request_tag(&self, receiver: NodeId) -> Option<Versions> {
+        Some(self.get_versions())
+            .filter(|own| {
+                own.active < ClusterVersion::NEWEST || self.network.get_round_trip(receiver).is_none()
+            })
+            .or_else(|| self.select_tag(receiver))
+    }
+
     fn add_frame_tag(&self, receiver: NodeId, header: Bytes) -> Bytes {
         match self.select_tag(receiver) {
             Some(tag) => [TAG_MARKER, &encode_value(&tag), &header].concat().into(),
@@ -267,9 +277,7 @@ impl PeerNetwork for GatedNetwork {
         if is_state_exchange(&request) {
             return gate.network.send_request(node, request);
         }
-        // No report precedes a request, so a node that may have missed an upgrade always adds its tag.
-        let outdated_versions = Some(gate.get_versions()).filter(|own| own.active < ClusterVersion::NEWEST);
-        set_tag(request.headers_mut(), outdated_versions.or_else(|| gate.select_tag(node)));
+        set_tag(request.headers_mut(), gate.select_request_tag(node));
         Box::pin(async move {
             let mut response = gate.network.send_request(node, request).await?;
             let adoption = match gate.find_missing_versions(node, take_tag(response.headers_mut())) {

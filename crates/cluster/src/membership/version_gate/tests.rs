@@ -94,3 +94,15 @@ async fn defers_the_frames_of_later_versions_and_drops_those_of_fenced_senders()
         assert!(log.0.lock().iter().all(|header| header == "header"), "index={index}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn tags_a_request_once_the_report_of_its_receiver_may_be_outdated() {
+    let nodes = TestNode::start_cluster().await;
+    let (gate, receiver) =
+        (create_gate(&nodes[0], &nodes[0].cluster.context.require_map().unwrap()), &nodes[1].cluster.context);
+    let versions = gate.get_versions();
+    gate.peers.update_state(receiver.node_id, |_| PeerState { versions, announced_versions: versions });
+    wait_until("requests have no tag", || gate.select_request_tag(receiver.node_id).is_none()).await;
+    receiver.transport.shutdown().await;
+    wait_until("requests have a tag", || gate.select_request_tag(receiver.node_id) == Some(versions)).await;
+}
