@@ -42,6 +42,8 @@ pub struct ClusterStatus {
     pub awaited_nodes: Vec<String>,
     pub nodes: Vec<NodeStatus>,
     pub dedicated_groups: Vec<DedicatedGroup>,
+    /// The cluster time, in seconds since the Unix epoch.
+    pub unix_time: u64,
 }
 
 #[derive(Debug, Serialize)]
@@ -168,6 +170,11 @@ impl MembershipDriver {
             awaited_nodes: self.context.list_awaited_nodes(),
             nodes,
             dedicated_groups: dedicated_groups.collect(),
+            unix_time: self
+                .context
+                .estimate_cluster_time()
+                .duration_since(std::time::UNIX_EPOCH)
+                .map_or(0, |time| time.as_secs()),
         })
     }
 
