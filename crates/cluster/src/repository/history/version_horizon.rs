@@ -50,6 +50,9 @@ pub(crate) struct VersionHorizon {
     refs: BTreeMap<RefName, RefHorizon>,
 }
 
+#[cfg(test)]
+refquorum_golden::register_type!("version-horizon", VersionHorizon);
+
 pub(super) fn estimate_ref_size(name: &RefName) -> usize {
     name.as_str().len() + REF_OVERHEAD_SIZE
 }
