@@ -171,7 +171,8 @@ mod tests {
     #[test]
     #[should_panic(expected = "the pruned list revokes a valid token")]
     fn keeps_valid_tokens_after_a_jump_of_two_windows() {
-        check_tokens_after_jump(5, 2 * STEPS_PER_WINDOW);
+        // A window ends at the first measurement after `WINDOW_DURATION`.
+        check_tokens_after_jump(5, 2 * (STEPS_PER_WINDOW + 1));
     }
 
     /// Shows the open bug B271.
