@@ -13,6 +13,7 @@ use refquorum_types::{Epoch, GroupId, LogPosition, NodeId, ObjectId, RefName, Re
 use serde_json::json;
 
 use crate::object_transfer::fetch::PackRequest;
+use crate::object_transfer::pushed_pack::PushedPackId;
 use crate::replica_host::frames::Envelope;
 use crate::repository::receipt_archive::ArchiveEntry;
 use crate::test_node::TestNode;
@@ -21,6 +22,7 @@ use crate::{Credential, Receipt, UnclonableRef};
 register_type!("envelope", Envelope);
 register_type!("attachment", PackManifest);
 register_type!("pack-request", PackRequest);
+register_type!("pushed-pack-request", (PushedPackId, PackRequest));
 register_type!("pack-files-request", (RepositoryId, OfferedPack));
 register_type!("peer-pack-record", (ObjectId, EntryHeader));
 register_type!("identity", Identity);
