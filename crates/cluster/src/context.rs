@@ -1,5 +1,8 @@
 //! What every component of a node uses.
 
+pub(crate) mod diverged_names;
+pub(crate) mod incomplete_replicas;
+
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -18,14 +21,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
+use self::diverged_names::DivergedNames;
+use self::incomplete_replicas::IncompleteReplicas;
 use crate::cluster_clock::ClusterClock;
+use crate::cluster_view::Membership;
+use crate::cluster_view::relays::PeerConnectivity;
 use crate::disk_stall::LogProgress;
-use crate::divergence::DivergedNames;
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::{BlockingPool, Environment, Executor, PeerNetwork, TaskHandle};
-use crate::membership::Membership;
-use crate::membership::relays::PeerConnectivity;
-use crate::replica_host::incomplete_replicas::IncompleteReplicas;
 use crate::retention::RunningClock;
 use crate::{Error, Result, StartError};
 

@@ -2,7 +2,6 @@
 
 mod corrections;
 mod history_comparison;
-mod names;
 mod previous_values;
 mod replaced_pushes;
 #[cfg(test)]
@@ -21,13 +20,13 @@ use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
 use self::corrections::Correction;
-pub(crate) use self::names::DivergedNames;
 pub(crate) use self::unattributed_writes::record_unattributed_writes;
 use crate::credential::RevocationKey;
-use crate::replica_host::{ReadOptions, ReplicaHandle, ReplicaHost, list_diverged_repositories};
-use crate::repository::catalog::find_stored_name;
-use crate::repository::history::has_history;
+use crate::replica_host::{ReadOptions, ReplicaHandle, ReplicaHost};
 use crate::rpc::{Router, Rpc, RpcResult, Service};
+use crate::tables::history::has_history;
+use crate::tables::registers::catalog::find_stored_name;
+use crate::tables::registers::records::list_diverged_repositories;
 use crate::{Credential, Error, NodeContext, Result};
 
 /// The id of a divergence of the cluster's own registers.

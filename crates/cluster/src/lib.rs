@@ -8,8 +8,11 @@ mod admission;
 mod anti_entropy;
 mod cluster_clock;
 mod cluster_version;
+mod cluster_view;
+mod collector;
 mod context;
 mod credential;
+mod data_directory;
 mod disk_stall;
 mod divergence;
 mod encoding;
@@ -33,6 +36,7 @@ mod test_network;
 mod test_node;
 
 pub use cluster_clock::ExpiryRule;
+pub use collector::erasure::ReplicaErasure;
 pub use context::NodeContext;
 pub use credential::Credential;
 pub use divergence::{
@@ -41,10 +45,24 @@ pub use divergence::{
 };
 pub use environment::BackgroundRuntime;
 pub use error::{Error, Result, StartError};
-pub use membership::*;
+pub use membership::{
+    ClusterStatus, DedicatedGroup, Initialization, MembershipDriver, NodeCommand, NodeReport, NodeStatus,
+    initialize_node, request_founding,
+};
 pub use node::Cluster;
+pub use object_transfer::attachment::MAX_INLINE_PACK_SIZE;
 pub use object_transfer::repair::wait_for_index_damage;
-pub use proxy::*;
+pub use proxy::{Forwarded, Proxy, ProxyHandler, ProxyLimit, UnclaimedWrite};
+pub use recovery::command::RecoveryReport;
+pub use recovery::unreadable_refs::{RelatedRef, UnreadableRef};
 pub use refquorum_replication::Selector;
 pub use refquorum_storage::Pin;
-pub use repository::*;
+pub use replica_host::claims::ProxiedWrite;
+pub use repository::audit::UnclonableRef;
+pub use repository::{
+    ConfirmedRepository, HistoryCursor, HistoryPage, PurgeScope, ReceivedTip, RefChange, RefError,
+    RefSnapshot, RefUpdate, RenamedPage, ReplicaDescription, ReplicaState, Repositories, Repository,
+    RepositoryPage, RepositorySettings, Writer,
+};
+pub use tables::registers::catalog::MutableSettings;
+pub use tables::registers::receipts::{Receipt, RequestDigest};

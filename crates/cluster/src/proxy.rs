@@ -14,7 +14,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::environment::Executor;
 use crate::object_transfer::ObjectTransfer;
-use crate::repository::claims::Claims;
+use crate::replica_host::claims::Claims;
 use crate::{Error, NodeContext, ProxiedWrite, Result};
 
 /// Marks a proxied write, and identifies the sender's attempt.

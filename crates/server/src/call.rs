@@ -11,6 +11,7 @@ use http::request::Parts;
 use http::{HeaderName, HeaderValue};
 use percent_encoding::percent_decode_str;
 use refquorum_cluster::{Credential, Repository, Writer};
+use refquorum_git::upload_pack::ProtocolVersion;
 use refquorum_types::RepositoryName;
 use serde::de::DeserializeOwned;
 
@@ -114,6 +115,11 @@ impl Call<'_> {
         }
     }
 
+    /// Like [`Self::check_token`], but proves that the token has not expired. After a barrier, it rarely waits.
+    pub async fn confirm_expiry(&self) -> Result<()> {
+        Ok(self.server.cluster.context.confirm_credential(self.credential).await?)
+    }
+
     /// Returns what an update of refs needs to know of this request.
     pub fn build_writer(&self) -> Writer {
         let mut writer = Writer::new(self.credential, self.head.extensions.get().copied());
@@ -173,4 +179,8 @@ impl Call<'_> {
         };
         self.server.blocking_tasks.run_sized_task(self.body.len(), parse_body).await
     }
+}
+
+pub(crate) fn get_protocol_version(call: &Call<'_>) -> ProtocolVersion {
+    ProtocolVersion::from_header(call.head.headers.get(GIT_PROTOCOL_HEADER).map(|value| value.as_bytes()))
 }

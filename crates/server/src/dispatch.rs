@@ -15,7 +15,8 @@ use refquorum_types::RepositoryName;
 use crate::api::{audit, cluster, commits, contents, divergences, openapi, refs, repositories, tokens};
 use crate::body::RequestBody;
 use crate::call::{
-    Call, MAX_ATTEMPT_COUNT, Origin, REQUEST_ID_HEADER, RequestId, confirm_answer, parse_repository_name,
+    Call, MAX_ATTEMPT_COUNT, Origin, REQUEST_ID_HEADER, RequestId, confirm_answer, get_protocol_version,
+    parse_repository_name,
 };
 use crate::error::{Error, Result};
 use crate::read_batch::ReadBatch;
@@ -25,7 +26,7 @@ use crate::route::{
     find_parameter,
 };
 use crate::route_proxy::{forward_route, is_long_poll};
-use crate::smart_http::{advertisement, fetch, get_protocol_version, push};
+use crate::smart_http::{advertisement, fetch, push};
 use crate::state::Server;
 use crate::token_expiry::select_expiry_rule;
 

@@ -10,9 +10,10 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::blocking::BlockingTasks;
 use crate::budget::Budgets;
-use crate::connection::{ConnectionTable, Executors, accept_connections, bind_listener};
+use crate::connection::{ConnectionTable, Executors};
 use crate::error::NodeError;
 use crate::hot_repositories::HotRepositories;
+use crate::listener::{accept_connections, bind_listener};
 use crate::metrics::Metrics;
 use crate::peer_requests::PeerRequestHandler;
 use crate::state::{Server, Shutdown};

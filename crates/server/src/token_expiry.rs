@@ -7,12 +7,11 @@ use refquorum_cluster::{Credential, ExpiryRule, NodeContext};
 use refquorum_git::upload_pack::ProtocolVersion;
 use refquorum_types::ClusterVersion;
 
-use crate::call::Call;
+use crate::call::{Call, get_protocol_version};
 use crate::error::Result;
 use crate::proxy::{CONFIRM_EXPIRY_HEADER, ProxiedResponse};
 use crate::response::Response;
 use crate::route::{Access, AdminScope, RepositoryRoute, Route};
-use crate::smart_http::get_protocol_version;
 use crate::token::Claims;
 
 /// The token of a shorter upload is confirmed by the barrier that follows it.
@@ -50,11 +49,6 @@ pub(crate) fn select_expiry_rule(
 }
 
 impl Call<'_> {
-    /// Like [`Self::check_token`], but proves that the token has not expired. After a barrier, it rarely waits.
-    pub async fn confirm_expiry(&self) -> Result<()> {
-        Ok(self.server.cluster.context.confirm_credential(self.credential).await?)
-    }
-
     /// Checks the token before the client gets `result`, which has had no effect.
     pub fn check_token_for_result(
         &self,

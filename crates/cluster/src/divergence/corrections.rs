@@ -11,9 +11,9 @@ use refquorum_types::{NodeId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use super::Divergences;
-use crate::repository::history::Purges;
-use crate::repository::history::entries::{HistoryEntry, build_key, encode_entry};
 use crate::rpc::{Rpc, RpcResult, Service};
+use crate::tables::history::entries::{HistoryEntry, build_key, encode_entry};
+use crate::tables::registers::version_horizon::Purges;
 
 const PAGE_SIZE: usize = 256;
 

@@ -13,8 +13,9 @@ use tokio::time::Instant;
 
 use super::Divergences;
 use crate::context::{read_metadata, write_metadata};
-use crate::repository::history::entries::{HISTORY_PREFIX, build_key_prefix, decode_entry, decode_name};
 use crate::rpc::{Rpc, RpcResult, Service};
+use crate::tables::history::entries::{build_key_prefix, decode_entry, decode_name};
+use crate::tables::keys::HISTORY_PREFIX;
 
 const COMPLETION_KEY: &[u8] = b"has_compared_histories";
 const PAGE_SIZE: usize = 1024;

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Divergences;
 use crate::replica_host::ReplicaHandle;
-use crate::repository::history::entries::{HistoryEntry, scan_entries};
 use crate::rpc::{Rpc, RpcResult, Service};
+use crate::tables::history::entries::{HistoryEntry, scan_entries};
 
 pub(super) const NAMES_PER_REQUEST: usize = 16;
 const MAX_ENTRY_COUNT: usize = 1024;
@@ -104,7 +104,7 @@ mod tests {
 
     use super::*;
     use crate::encoding::encode_value;
-    use crate::repository::history::entries::decode_entry;
+    use crate::tables::history::entries::decode_entry;
 
     #[test]
     fn keeps_the_update_before_a_discarded_one_unless_the_kept_side_has_written_the_ref() {

@@ -15,10 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Divergences;
 use super::corrections::{Correction, list_corrections};
-use crate::repository::history::entries::{
-    HISTORY_PREFIX, HistoryEntry, decode_entry, decode_name, scan_entries,
-};
 use crate::rpc::{Rpc, RpcResult, Service};
+use crate::tables::history::entries::{HistoryEntry, decode_entry, decode_name, scan_entries};
+use crate::tables::keys::HISTORY_PREFIX;
 
 /// An iteration of that loop took microseconds, and a further transaction needs a round trip and a log sync.
 const MAX_ENTRY_INTERVAL: Duration = Duration::from_micros(250);

@@ -9,7 +9,8 @@ use refquorum_types::{ObjectFormat, ObjectId, RepositoryName};
 
 use super::*;
 use crate::encoding::encode_value;
-use crate::repository::history::entries::{HISTORY_PREFIX, build_key_prefix};
+use crate::tables::history::entries::build_key_prefix;
+use crate::tables::keys::HISTORY_PREFIX;
 use crate::test_node::{TestNode, wait_until};
 use crate::{Credential, RefUpdate, Repository, RepositorySettings};
 

@@ -16,8 +16,8 @@ use super::Divergences;
 use super::previous_values::{NAMES_PER_REQUEST, ReadChanges};
 use crate::encoding::{decode_value, encode_value};
 use crate::replica_host::ReplicaHandle;
-use crate::repository::history::has_history;
 use crate::rpc::{RpcResult, Service};
+use crate::tables::history::has_history;
 use crate::tables::keys::UNATTRIBUTED_WRITE_PREFIX as RECORD_PREFIX;
 
 const MAX_RECORD_BATCH_LENGTH: usize = 1024;

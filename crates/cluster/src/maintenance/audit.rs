@@ -1,46 +1,25 @@
-//! Finds the refs that stock Git cannot clone, and re-encodes the deltas that are too short or too deep.
-//!
-//! Version 0.1.0 accepted both, so a node audits each of its repositories once, in the background. That
-//! misses the refs which the node copies later, so only an audit after a read barrier proves a repository clonable.
-//! An update cannot make an unreachable defect reachable again: see `Push::audit_new_values`.
+//! Re-encodes the deltas that are too short or too deep, and repeats the audits whose findings are outdated.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashSet;
-use refquorum_git::{Auditor, CacheKey, ObjectCache, ObjectReader, Reservation, ShortagePolicy};
-use refquorum_storage::Storage;
-use refquorum_types::{ObjectId, RefName, RefTarget, RepositoryId, RepositoryKey};
+use refquorum_types::{RepositoryId, RepositoryKey};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::context::{read_metadata, write_metadata};
-use crate::encoding::{decode_value, encode_value};
+use crate::encoding::decode_value;
 use crate::environment::BlockingPool;
-use crate::replica_host::{ReplicaHandle, read_stored_value};
-use crate::{Error, Repositories, Repository, Result};
+use crate::repository::audit::{AUDIT_VERSION, FINDINGS_KEY_PREFIX, UnclonableRef};
+use crate::tables::registers::records::read_stored_value;
+use crate::{Error, Repositories, Result};
 
 const PROGRESS_KEY: &[u8] = b"audit_progress";
-/// Followed by a repository. The value is its list of [`UnclonableRef`].
-const FINDINGS_KEY_PREFIX: &[u8] = b"unclonable_refs/";
-/// Followed by a repository in which an audit after a read barrier had no finding. The value is [`AUDIT_VERSION`].
-const CLONABLE_KEY_PREFIX: &[u8] = b"clonable/";
-/// An audit with another version is repeated. Before this one, a later update could have revived a defect.
-const AUDIT_VERSION: u8 = 2;
-const MAX_FINDING_COUNT: usize = 100;
 const PAGE_SIZE: usize = 256;
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// Each background step is followed by a pause of its own duration, up to this.
 const MAX_PAUSE: Duration = Duration::from_secs(60);
-const OBJECT_CACHE_BYTES: u64 = 32 << 20;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct UnclonableRef {
-    pub name: RefName,
-    pub oid: ObjectId,
-    pub reason: String,
-}
 
 #[derive(Default, Serialize, Deserialize)]
 struct Progress {
@@ -53,122 +32,7 @@ struct Progress {
 #[cfg(test)]
 refquorum_golden::register_type!("audit-progress", Progress);
 
-fn build_findings_key(repository: &RepositoryId) -> Vec<u8> {
-    [FINDINGS_KEY_PREFIX, &encode_value(repository)].concat()
-}
-
-pub(crate) fn count_unclonable_repositories(storage: &Storage) -> usize {
-    storage.scan_metadata(FINDINGS_KEY_PREFIX).map_or(0, |items| items.len())
-}
-
-impl Repository {
-    fn build_clonable_key(&self) -> Vec<u8> {
-        [CLONABLE_KEY_PREFIX, &encode_value(&self.handle.id)].concat()
-    }
-
-    /// Returns the result of [`Self::audit_refs`], which is not repeated once it had no finding on this node.
-    pub async fn list_unclonable_refs(&self) -> Result<Vec<UnclonableRef>> {
-        match self.repositories.context.storage.get_metadata(&self.build_clonable_key())? {
-            Some(value) if value[..] == [AUDIT_VERSION] => Ok(Vec::new()),
-            _ => self.audit_refs().await,
-        }
-    }
-
-    /// Needs no audit if a stored finding is still current.
-    pub(crate) async fn has_unclonable_ref(&self) -> Result<bool> {
-        let value = self.repositories.context.storage.get_metadata(&build_findings_key(&self.handle.id))?;
-        let findings: Vec<UnclonableRef> =
-            value.map(|value| decode_value(&value)).transpose()?.unwrap_or_default();
-        let refs = self.get_local_refs();
-        let is_current = |finding: &UnclonableRef| {
-            refs.get_ref(finding.name.as_str()).is_some_and(|target| target.oid == finding.oid)
-        };
-        Ok(findings.iter().any(is_current) || !self.list_unclonable_refs().await?.is_empty())
-    }
-
-    /// Verifies the hash of every object that the current refs reach, and returns the first 100 refs with a damaged one.
-    /// These findings are not stored, because a repair ends them without a change of the ref.
-    pub async fn list_damaged_refs(&self) -> Result<Vec<UnclonableRef>> {
-        let (refs, objects) = (self.read_all_refs().await?, self.handle.objects.clone());
-        let find_refs = move || {
-            let mut oids: Vec<_> = refs.iterate_prefix("refs/").map(|(_, target)| target.oid).collect();
-            let pin = objects.pin_objects(&oids)?;
-            // The audit reports an absent value, unless it has been replaced and collected.
-            let missing_oids: HashSet<_> = pin.get_missing().iter().collect();
-            oids.retain(|oid| !missing_oids.contains(oid));
-            let unreadable_oids: HashSet<_> = objects.list_unreadable_roots(&oids)?.into_iter().collect();
-            let damaged_refs =
-                refs.iterate_prefix("refs/").filter(|(_, target)| unreadable_oids.contains(&target.oid));
-            let build_finding = |(name, target): (&RefName, RefTarget)| {
-                UnclonableRef {
-                name: name.clone(),
-                oid: target.oid,
-                reason: "it reaches an object that is damaged on the called replica, until a peer supplies an intact copy".into(),
-            }
-            };
-            Ok(damaged_refs.take(MAX_FINDING_COUNT).map(build_finding).collect())
-        };
-        self.repositories.context.run_blocking(find_refs).await
-    }
-
-    /// Reads every commit, tree and tag that the current refs reach, and returns the first 100 findings.
-    pub async fn audit_refs(&self) -> Result<Vec<UnclonableRef>> {
-        self.read_all_refs().await?;
-        let findings = self.repositories.audit_refs(self.handle.clone()).await?;
-        // A node that has lost its seat meanwhile may have removed refs or objects.
-        self.repositories.replicas.open_voting_replica(&self.handle.id).await.map_err(|_| Error::Moved)?;
-        let (storage, value) =
-            (&self.repositories.context.storage, findings.is_empty().then_some(&[AUDIT_VERSION][..]));
-        storage.wait_until_indexed(storage.put_metadata(&self.build_clonable_key(), value)).await;
-        Ok(findings)
-    }
-}
-
-fn find_unclonable_refs(handle: &ReplicaHandle, reservation: &Reservation) -> Result<Vec<UnclonableRef>> {
-    let cache = ObjectCache::new(OBJECT_CACHE_BYTES);
-    let mut auditor = Auditor::new(
-        ObjectReader::new(&*handle.objects, &cache, CacheKey::from_repository(&handle.id))
-            .with_reservation(reservation),
-    );
-    let (registers, mut findings) = (handle.get_registers().clone(), Vec::new());
-    for (name, register) in registers.iterate_prefix("refs/") {
-        let Some(oid) = register.get_oid().filter(|_| findings.len() < MAX_FINDING_COUNT) else { continue };
-        let pin = handle.objects.pin_objects(&[oid])?;
-        let reason = match name.check_clonable() {
-            Err(error) => Some(format!("invalid ref name: {}", error.reason)),
-            Ok(()) if pin.is_complete() => auditor.find_defect(oid)?.map(String::from),
-            Ok(()) if handle.get_registers().get_register(name.as_str()) == Some(register) => {
-                Some(format!("the called replica lacks the object {oid}"))
-            }
-            // The value has been replaced and collected.
-            Ok(()) => None,
-        };
-        findings.extend(reason.map(|reason| UnclonableRef { name: name.clone(), oid, reason }));
-    }
-    Ok(findings)
-}
-
 impl Repositories {
-    async fn audit_refs(&self, handle: Arc<ReplicaHandle>) -> Result<Vec<UnclonableRef>> {
-        let (storage, repository) = (&self.context.storage, handle.id.clone());
-        let reservation = self.context.memory_budget.create_reservation(ShortagePolicy::WaitOrExceed);
-        let findings = self.context.run_blocking(move || find_unclonable_refs(&handle, &reservation)).await?;
-        for UnclonableRef { name, reason, .. } in &findings {
-            tracing::warn!(
-                ?repository,
-                ?name,
-                reason,
-                "found an unclonable ref; run `refquorum repo verify`"
-            );
-        }
-        let (key, value) =
-            (build_findings_key(&repository), (!findings.is_empty()).then(|| encode_value(&findings)));
-        if storage.get_metadata(&key)?.as_deref() != value.as_deref() {
-            storage.wait_until_indexed(storage.put_metadata(&key, value.as_deref())).await;
-        }
-        Ok(findings)
-    }
-
     async fn reencode_deltas(&self, repository: &RepositoryId) -> Result<()> {
         let store = self.context.storage.open_objects(repository);
         let task = self.context.run_in_pool(BlockingPool::NormalPriority, move || store.reencode_deltas());
@@ -244,33 +108,4 @@ async fn run_paced_step(repository: &RepositoryId, step: impl Future<Output = Re
         tracing::warn!(?repository, %error, "cannot audit a repository");
     }
     tokio::time::sleep(started_at.elapsed().min(MAX_PAUSE)).await;
-}
-
-#[cfg(test)]
-mod tests {
-    use refquorum_replication::{Register, Sequence, StoredRegister, TransactionId, Value};
-    use refquorum_storage::StateBatch;
-    use refquorum_types::{GroupId, ObjectFormat};
-
-    use super::*;
-    use crate::test_node::TestNode;
-
-    #[tokio::test(flavor = "multi_thread")]
-    async fn reports_a_ref_whose_object_is_absent() {
-        let node = TestNode::start_node().await;
-        let key = RepositoryKey::Git { object_format: ObjectFormat::Sha1, serial: Default::default() };
-        let (repository, oid) = (RepositoryId { group: GroupId(0), key }, ObjectId::from([1; 20]));
-        let register = Register {
-            version: 1,
-            value: Some(Value::Object(RefTarget { oid, peeled: None })),
-            transaction: TransactionId { proposer: 0, counter: 1 },
-        };
-        let (storage, mut batch) = (&node.cluster.context.storage, StateBatch::new());
-        let stored = StoredRegister { register, sequence: Sequence::default() };
-        batch.put_key(b"srrefs/heads/main", &encode_value(&stored));
-        storage.wait_until_indexed(storage.append_batch(&repository, batch)).await;
-        let handle = node.cluster.replicas.open_replica(&repository).await.unwrap();
-        let findings = node.cluster.repositories.audit_refs(handle).await.unwrap();
-        assert_eq!(findings.iter().map(|finding| finding.oid).collect::<Vec<_>>(), [oid]);
-    }
 }

@@ -7,7 +7,8 @@ use std::time::Duration;
 use refquorum_types::RepositoryId;
 use tokio::time::Instant;
 
-use super::collection::{CollectionMode, Collector};
+use crate::collector::Collector;
+use crate::collector::collection::CollectionMode;
 
 /// The pause between two collections of a repository doubles within these bounds while its damage remains.
 const MIN_DELAY: Duration = Duration::from_millis(500);

@@ -1,15 +1,10 @@
-//! Runs the packing of objects, and supplies the default branch. Each replica packs by itself.
+//! Runs the packing of objects. Each replica packs by itself.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use refquorum_types::{ObjectId, RefName, RepositoryId};
-
-use super::collection::Collector;
+use crate::collector::Collector;
 use crate::environment::BlockingPool;
-use crate::replica_host::{ReplicaHandle, read_stored_value};
-use crate::repository::catalog::{ROOT_NAME, find_changed_default_branch};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -34,29 +29,5 @@ impl Collector {
                 }
             }
         }
-    }
-
-    /// Returns the name and the indexed value of the default branch. The name is in the catalog, so it is a guess until
-    /// this node has served a request for the repository. A wrong guess costs only time.
-    pub(crate) fn find_default_branch(
-        &self,
-        repository: &RepositoryId,
-    ) -> io::Result<Option<(RefName, ObjectId)>> {
-        let (storage, handle) = (&self.context.storage, self.replicas.table.find_replica(repository));
-        let root = read_stored_value(storage, repository, &ROOT_NAME)?;
-        let known_name =
-            find_changed_default_branch(root.as_ref()).or_else(|| handle?.default_branch.get().cloned());
-        let names = match known_name.or(storage.open_objects(repository).get_packed_branch()?) {
-            Some(name) => vec![name],
-            None => ReplicaHandle::USUAL_DEFAULT_BRANCHES.map(RefName::from_trusted).into(),
-        };
-        for name in names {
-            if let Some(oid) =
-                read_stored_value(storage, repository, &name)?.and_then(|value| value.get_oid())
-            {
-                return Ok(Some((name, oid)));
-            }
-        }
-        Ok(None)
     }
 }

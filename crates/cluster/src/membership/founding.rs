@@ -15,11 +15,10 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::MembershipDriver;
-use super::data_directory::list_quarantine_directories;
-use super::marks::read_mark_file;
-use super::state::{append_changes, load_state};
 use crate::StartError;
-use crate::node::build_storage_options;
+use crate::cluster_view::marks::read_mark_file;
+use crate::cluster_view::state::{append_changes, load_state};
+use crate::data_directory::{build_storage_options, list_quarantine_directories};
 use crate::rpc::{Rpc, RpcResult, Service};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);

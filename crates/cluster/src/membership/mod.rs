@@ -1,178 +1,29 @@
-//! Drives the `refquorum_membership` state machine: stores its state, exchanges it with the peers, and copies and
-//! removes seats. `docs/membership.md` states the rules.
+//! Drives the `refquorum_membership` state machine: changes its state, and exchanges it with the peers.
+//! `docs/membership.md` states the rules.
 
 pub(crate) mod administration;
-pub(crate) mod data_directory;
 mod declaration;
+pub(crate) mod edits;
 mod founding;
-mod marks;
 mod peers;
-mod reachability;
 mod rebalancer;
 mod registration;
-pub(crate) mod relays;
+pub(crate) mod removals;
 mod revocation;
-mod state;
 pub(crate) mod synchronization;
 #[cfg(test)]
 mod tests;
 mod upgrade;
-mod version_gate;
-mod witness;
 
-use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, OnceLock};
-
-use arc_swap::ArcSwap;
-pub(crate) use refquorum_membership::{Report, RunPosition};
-use refquorum_membership::{Versions, View};
-use refquorum_placement::ClusterMap;
-use refquorum_types::{ClusterVersion, Epoch, Group, GroupId, LogPosition, NodeId, RepositoryId};
-use tokio::sync::watch;
-use tokio::time::Instant;
-
-pub use crate::recovery::command::RecoveryReport;
-pub use crate::recovery::unreadable_refs::{RelatedRef, UnreadableRef};
-pub use administration::{ClusterStatus, DedicatedGroup, NodeCommand, NodeReport, NodeStatus};
-pub(crate) use data_directory::{list_quarantine_directories, open_storage};
-pub use founding::{Initialization, initialize_node, request_founding};
-use marks::Marks;
-use peers::Peers;
-use registration::RegistrationQueue;
-use state::QueuedEdit;
+use std::sync::Arc;
 
 use crate::NodeContext;
 use crate::object_transfer::ObjectTransfer;
 use crate::replica_host::ReplicaHost;
 use crate::rpc::{Router, Service};
-
-pub(crate) struct Membership {
-    node_id: NodeId,
-    pub(crate) view: Arc<ArcSwap<View>>,
-    /// Serializes the changes of `view`, each of which waits for the log.
-    update_lock: tokio::sync::Mutex<()>,
-    queued_edits: parking_lot::Mutex<Vec<QueuedEdit>>,
-    /// The storage id that a peer's mark has disproved. The lock orders the replacements of `view`.
-    suspended_storage_id: parking_lot::Mutex<Option<u64>>,
-    pub(crate) view_changes: watch::Sender<()>,
-    /// The peer that last showed a newer map or revocation list.
-    newer_peer: watch::Sender<Option<NodeId>>,
-    marks: Marks,
-    peers: Peers,
-    peer_versions: Arc<version_gate::PeerVersions>,
-    /// The index holds every vote that this node cast under a map older than this version.
-    pub(crate) indexed_map_version: AtomicU64,
-    /// Whether the first map of this process had another address for this node than its configuration.
-    has_new_address: OnceLock<bool>,
-    /// The last result of `NodeContext::list_awaited_nodes`, with its time.
-    awaited_nodes: parking_lot::Mutex<Option<(Instant, Vec<String>)>>,
-}
-
-impl Membership {
-    /// Returns a number that changes whenever the result of [`Self::get_voting_group`] may.
-    pub fn get_revision(&self) -> u64 {
-        self.view.load().revision
-    }
-
-    /// Returns the durably adopted map, or `None` before the node has joined.
-    pub fn get_map(&self) -> Option<Arc<ClusterMap>> {
-        self.view.load().state.map.clone()
-    }
-
-    /// Returns the active version of the adopted map, or the oldest version before the node has joined.
-    pub fn get_cluster_version(&self) -> ClusterVersion {
-        self.get_versions().active
-    }
-
-    pub fn get_versions(&self) -> Versions {
-        self.view.load().state.get_versions()
-    }
-
-    pub fn get_view(&self) -> Arc<View> {
-        self.view.load_full()
-    }
-
-    /// Returns a value that changes with each recovery of any group.
-    pub fn get_recovery_epoch(&self) -> Option<Epoch> {
-        self.view.load().recovery_epoch
-    }
-
-    /// Identifies this node's disk, and with it the meaning of its log positions.
-    pub fn get_storage_id(&self) -> u64 {
-        self.view.load().state.identity.storage_id
-    }
-
-    /// Returns whether the node votes in the seats that it has finished copying.
-    pub fn can_vote(&self) -> bool {
-        self.view.load().can_vote()
-    }
-
-    /// Returns whether the node holds or copies data of `group`.
-    pub fn has_group_data(&self, group: GroupId) -> bool {
-        self.view.load().state.occupancies.contains_key(&group)
-    }
-
-    /// Returns the seats of `group` if this node votes in it.
-    pub fn get_voting_group(&self, group: GroupId) -> Option<Group> {
-        self.view.load().get_voting_group(group).copied()
-    }
-
-    /// Like [`Self::get_voting_group`], but `None` for a repository that the seat copy could not read.
-    pub fn get_voting_seats(&self, repository: &RepositoryId) -> Option<Group> {
-        self.view.load().get_voting_seats(repository).copied()
-    }
-
-    pub fn get_acceptor_seats(&self, repository: &RepositoryId) -> Option<Group> {
-        self.view.load().get_acceptor_seats(repository).copied()
-    }
-
-    pub fn count_missing_repositories(&self) -> usize {
-        self.view.load().iterate_missing_repositories().count()
-    }
-
-    /// Returns the groups in which this node votes, sorted, with their epochs.
-    pub fn list_voting_groups(&self) -> Vec<(GroupId, Epoch)> {
-        let view = self.view.load();
-        view.voting_groups.iterate_groups().filter_map(|id| Some((id, view.get_group(id)?.epoch))).collect()
-    }
-
-    /// Returns the number of seats that this node holds and has not finished copying.
-    pub fn count_joining_seats(&self) -> usize {
-        self.view.load().joining_groups.count_groups()
-    }
-
-    /// Returns whether a pending move will take this node's seat in `group`. An update that the node coordinates
-    /// at that moment has to start again, so the other replicas should coordinate them.
-    pub fn is_leaving_seat(&self, group: GroupId) -> bool {
-        self.view.load().get_pending_move(group).is_some_and(|pending| pending.from == self.node_id)
-    }
-
-    /// Returns whether `epoch` is newer than the adopted epoch of `group`.
-    pub fn is_future_epoch(&self, group: GroupId, epoch: Epoch) -> bool {
-        self.view.load().get_group(group).is_some_and(|group| group.epoch < epoch)
-    }
-
-    /// Asks `peer` for its map, and returns once this node has adopted `epoch`.
-    pub async fn wait_for_epoch(&self, peer: NodeId, group: GroupId, epoch: Epoch) {
-        self.newer_peer.send_replace(Some(peer));
-        self.view_changes.subscribe().wait_for(|()| !self.is_future_epoch(group, epoch)).await.ok();
-    }
-
-    /// Records outside the data directory that the log is durable up to `position`. It must precede
-    /// every message that relies on that position.
-    pub fn advance_mark(&self, position: LogPosition) {
-        self.marks.advance_position(position);
-    }
-
-    /// Returns the durable log position that the mark file has received.
-    pub fn get_marked_position(&self) -> LogPosition {
-        self.marks.get_position()
-    }
-
-    pub fn get_run_position(&self) -> RunPosition {
-        self.marks.get_mark(self.get_storage_id()).get_run_position()
-    }
-}
+pub use administration::{ClusterStatus, DedicatedGroup, NodeCommand, NodeReport, NodeStatus};
+pub use founding::{Initialization, initialize_node, request_founding};
+use registration::RegistrationQueue;
 
 /// Changes the membership state: follows and edits the cluster map, and copies and removes seats.
 pub struct MembershipDriver {
@@ -192,27 +43,10 @@ impl Service for MembershipDriver {
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
         router.add_rpc::<administration::DescribeNode>(self);
         router.add_rpc::<declaration::RecordDeclaration>(self);
-        router.add_rpc::<crate::recovery::erased_refs::FindPurgedVersions>(self);
-        router.add_rpc::<crate::recovery::excluded_data::CompareRefs>(self);
-        router.add_rpc::<crate::recovery::excluded_history::FindKnownEntries>(self);
         router.add_rpc::<founding::PromiseFounding>(self);
-        router.add_rpc::<crate::seat_copy::table_copy::ExportRows>(self);
-        router.add_rpc::<crate::seat_copy::version_6::ExportHistory>(self);
-        router.add_rpc::<crate::seat_copy::version_6::ExportReceipts>(self);
-        router.add_rpc::<crate::recovery::command::ListOccupancies>(self);
         router.add_rpc::<registration::RegisterNode>(self);
-        router.add_rpc::<crate::recovery::restart::AcceptRestart>(self);
-        router.add_rpc::<crate::recovery::restart::PromiseRestart>(self);
-        router.add_rpc::<crate::seat_copy::export::ExportPacks>(self);
-        router.add_rpc::<crate::seat_copy::export::ExportSeat>(self);
-        router.add_rpc::<crate::seat_copy::export::ListDigests>(self);
         router.add_rpc::<synchronization::FetchState>(self);
         router.add_rpc::<synchronization::OfferState>(self);
-        router.add_rpc::<crate::recovery::unreadable_refs::CheckRefs>(self);
-        router.add_rpc::<crate::recovery::unreadable_refs::FindReadableRoots>(self);
-        router.add_rpc::<crate::recovery::unreadable_refs::ListDamagedRepositories>(self);
-        router.add_rpc::<crate::recovery::reversion_plans::ReadKeptValues>(self);
-        router.add_rpc::<crate::recovery::reversion_plans::RevertRefs>(self);
     }
 }
 

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::MembershipDriver;
 use crate::Credential;
+use crate::data_directory::list_quarantine_directories;
 use crate::rpc::{Rpc, RpcResult, Service};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -108,5 +109,9 @@ impl MembershipDriver {
             self.fetch_state(peer).await?;
         }
         Ok(())
+    }
+
+    pub(crate) fn has_damaged_files(&self) -> bool {
+        !list_quarantine_directories(&self.context.config.data_directory).is_ok_and(|paths| paths.is_empty())
     }
 }

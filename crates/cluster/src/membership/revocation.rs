@@ -7,10 +7,10 @@ use refquorum_membership::{Revocations, StateUpdate, View};
 use refquorum_types::{GroupId, NodeId, QUORUM_SIZE};
 use tokio::time::Instant;
 
-use super::synchronization::REVOCATION_REGISTER;
-use super::{Membership, MembershipDriver};
+use super::MembershipDriver;
+use crate::cluster_view::REVOCATION_REGISTER;
 use crate::replica_host::revocation::CONFIRMATION_LIFETIME;
-use crate::{Credential, Error, NodeContext, Result};
+use crate::{Credential, Error, Result};
 
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -145,25 +145,5 @@ impl MembershipDriver {
                 self.context.membership.peers.test_report(node, |report| report.revocation_version >= version)
             }
         }
-    }
-}
-
-impl Membership {
-    /// Returns the version of the list that this node has durably adopted.
-    pub fn get_revocation_version(&self) -> u64 {
-        self.view.load().state.revocations.version
-    }
-
-    /// Asks `peer` for its list, and returns once this node has adopted `version`.
-    pub async fn wait_for_revocations(&self, peer: NodeId, version: u64) {
-        self.newer_peer.send_replace(Some(peer));
-        self.view_changes.subscribe().wait_for(|()| self.get_revocation_version() >= version).await.ok();
-    }
-}
-
-impl NodeContext {
-    /// Uses this node's list, which is current after a read.
-    pub fn is_token_revoked(&self, id: u128, expires_at: u64) -> bool {
-        self.membership.view.load().state.revocations.contains_token(id, expires_at)
     }
 }

@@ -13,15 +13,15 @@ use refquorum_types::{NodeId, RefName, RepositoryId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Membership, MembershipDriver};
+use super::MembershipDriver;
+use crate::cluster_view::version_gate::{FETCH_STATE_PATH, OFFER_STATE_PATH};
+use crate::cluster_view::{MAP_REGISTER, REVOCATION_REGISTER};
 use crate::encoding::{decode_for_update, decode_value, encode_value};
-use crate::replica_host::read_stored_value;
 use crate::replica_host::register::{ReadRegister, SwapRegister};
 use crate::rpc::{Rpc, RpcResult, Service};
+use crate::tables::registers::records::read_stored_value;
 use crate::{Credential, Error, Result};
 
-pub(crate) const MAP_REGISTER: &str = "map";
-pub(crate) const REVOCATION_REGISTER: &str = "revocations";
 const MAX_ATTEMPT_COUNT: usize = 32;
 const REGISTER_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const OFFER_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,7 +34,7 @@ pub(crate) struct FetchState {
 }
 
 impl Rpc for FetchState {
-    const PATH: &'static str = "/fetch-state";
+    const PATH: &'static str = FETCH_STATE_PATH;
     const TIMEOUT: Duration = Duration::from_secs(2);
     type Service = MembershipDriver;
     type Response = StateUpdate;
@@ -53,7 +53,7 @@ impl Rpc for FetchState {
 pub(crate) struct OfferState(StateUpdate);
 
 impl Rpc for OfferState {
-    const PATH: &'static str = "/offer-state";
+    const PATH: &'static str = OFFER_STATE_PATH;
     const TIMEOUT: Duration = Duration::from_secs(1);
     type Service = MembershipDriver;
     type Response = bool;
@@ -66,17 +66,6 @@ impl Rpc for OfferState {
             false => driver.adopt_update(self.0).await,
         }
         Ok(is_foreign)
-    }
-}
-
-impl Membership {
-    /// Returns whether `request` writes a map whose proposer has missed a restart or recovery of the system group.
-    /// Such a map can be committed, because those leave the register unchanged, but no node may adopt it.
-    pub fn writes_bypassed_map(&self, request: &SwapRegister) -> bool {
-        let is_map = request.repository == RepositoryId::SYSTEM && request.name.as_str() == MAP_REGISTER;
-        let new =
-            request.new.as_ref().filter(|_| is_map).and_then(|bytes| decode_value::<ClusterMap>(bytes).ok());
-        new.zip(self.get_map()).is_some_and(|(new, own)| new.bypass_version < own.bypass_version)
     }
 }
 

@@ -15,13 +15,13 @@ use refquorum_types::{
     Epoch, GroupId, NodeId, ObjectFormat, RefName, RepositoryId, RepositoryKey, RepositoryName,
 };
 
-use super::witness::Witness;
 use crate::Error;
+use crate::cluster_view::witness::Witness;
 use crate::encoding::encode_value;
 use crate::node::peer::PeerEndpoint;
-use crate::repository::history::entries::{HistoryEntry, build_key, encode_entry};
 use crate::rpc::Rpc;
 use crate::seat_copy::table_copy::ExportRows;
+use crate::tables::history::entries::{HistoryEntry, build_key, encode_entry};
 use crate::test_network::{PendingFailures, start_faulty_node};
 use crate::test_node::TestNode;
 

@@ -15,7 +15,7 @@ use serde_json::json;
 use crate::object_transfer::fetch::PackRequest;
 use crate::object_transfer::pushed_pack::PushedPackId;
 use crate::replica_host::frames::Envelope;
-use crate::repository::receipt_archive::ArchiveEntry;
+use crate::tables::receipt_archive::ArchiveEntry;
 use crate::test_node::TestNode;
 use crate::{Credential, Receipt, UnclonableRef};
 

@@ -9,8 +9,8 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
 use crate::Cluster;
-use crate::maintenance::audit::count_unclonable_repositories;
-use crate::replica_host::list_diverged_repositories;
+use crate::repository::audit::count_unclonable_repositories;
+use crate::tables::registers::records::list_diverged_repositories;
 
 struct ClusterCollector(Arc<Cluster>);
 
@@ -125,7 +125,7 @@ impl Collector for ClusterCollector {
             (
                 "excluded_bundles",
                 "Bundles of data that a recovery has excluded",
-                crate::recovery::bundle_files::list_bundles(&cluster.context.config.data_directory)
+                crate::collector::bundle_files::list_bundles(&cluster.context.config.data_directory)
                     .map_or(0, |paths| paths.len() as u64),
             ),
             ("loaded_replicas", "Replicas in memory", cluster.replicas.table.count_replicas() as u64),

@@ -9,19 +9,19 @@ use std::path::Path;
 use std::sync::Arc;
 
 use refquorum_config::NodeConfig;
-use refquorum_git::packed::PackSize;
-use refquorum_storage::{PackingOptions, ScrubRate, StorageOptions};
 use refquorum_transport::{Credentials, Transport, TransportOptions};
 
 use self::peer::PeerEndpoint;
 use crate::anti_entropy::AntiEntropy;
+use crate::data_directory::{build_storage_options, open_storage};
 use crate::environment::{Environment, PeerNetwork, SystemEnvironment, VmGeneration};
-use crate::membership::open_storage;
 use crate::object_transfer::ObjectTransfer;
 use crate::object_transfer::repair::RepairQueue;
 use crate::replica_host::ReplicaHost;
 use crate::rpc::{Router, Service};
-use crate::{Divergences, MembershipDriver, NodeContext, Proxy, Repositories, StartError};
+use crate::{
+    Divergences, MembershipDriver, NodeContext, Proxy, Repositories, StartError, recovery, seat_copy,
+};
 
 /// One node of the cluster. Each component uses only those before it.
 pub struct Cluster {
@@ -34,23 +34,6 @@ pub struct Cluster {
     pub divergences: Arc<Divergences>,
     pub proxy: Proxy,
     router: Router,
-}
-
-pub(crate) fn build_storage_options(config: &NodeConfig) -> StorageOptions {
-    let (packing, defaults) = (&config.packing, PackingOptions::default());
-    StorageOptions {
-        index_cache_bytes: config.cache.index_size,
-        unreferenced_object_lifetime: config.retention,
-        scrub_rate: config.scrub_rate.map_or(ScrubRate::Automatic, ScrubRate::BytesPerSecond),
-        scrub_interval: config.scrub_interval,
-        packing: PackingOptions {
-            min_size: PackSize { object_count: packing.min_object_count, ..defaults.min_size },
-            max_size: PackSize { object_count: packing.max_object_count, ..defaults.max_size },
-            delay: packing.delay,
-            max_deltified_size: refquorum_git::compute_max_deltified_size(config.limits.memory_budget),
-        },
-        ..StorageOptions::new(&config.data_directory)
-    }
 }
 
 pub(crate) fn read_credentials(config: &NodeConfig) -> Result<Credentials, StartError> {
@@ -107,6 +90,8 @@ impl Cluster {
         replicas.add_routes(&mut router);
         anti_entropy.add_routes(&mut router);
         membership.add_routes(&mut router);
+        seat_copy::add_routes(&membership, &mut router);
+        recovery::add_routes(&membership, &mut router);
         repositories.add_routes(&mut router);
         divergences.add_routes(&mut router);
         let cluster = Arc::new(Self {

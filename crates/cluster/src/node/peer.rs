@@ -5,15 +5,15 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use http::{Request, Response, Uri};
+use refquorum_membership::Report;
 use refquorum_storage::DiskSpace;
 use refquorum_transport::{Body, BoxFuture, PeerHandler};
 use refquorum_types::{LogPosition, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::Cluster;
+use crate::cluster_view::relays::Connectivity;
 use crate::encoding::{decode_value, encode_value};
-use crate::membership::Report;
-use crate::membership::relays::Connectivity;
 use crate::proxy::HOP_COUNT_HEADER;
 use crate::rpc::build_response;
 

@@ -14,9 +14,12 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use super::TransferTarget;
-use crate::MAX_INLINE_PACK_SIZE;
+use crate::Result;
 use crate::encoding::{decode_prefix, encode_value};
 
+/// A pack up to this size travels with the Accept and shares the vote's fsync. A larger one would delay
+/// the small messages and log records behind it, so it goes to a file and the replicas fetch it.
+pub const MAX_INLINE_PACK_SIZE: usize = 128 << 10;
 /// Bounds the bytes of the deferred attachments of all replicas.
 pub(super) const MAX_DEFERRED_BYTES: usize = 64 << 20;
 const MAX_DEFERRAL_TIME: Duration = Duration::from_secs(5);

@@ -9,6 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use refquorum_replication::Register;
+use refquorum_types::RefName;
+
+use crate::tables::registers::catalog::{ROOT_NAME, is_deletion_marker};
+use crate::tables::registers::horizon::{HORIZON_NAME, Horizon};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -72,5 +77,14 @@ impl InsertionGate {
 impl Drop for InsertionPermit {
     fn drop(&mut self) {
         self.state.lock().permit_ids.remove(&self.id);
+    }
+}
+
+/// Passes a register that a replica loads or stores to its `gate`.
+pub(crate) fn update_insertion_gate(gate: &InsertionGate, name: &RefName, register: &Register) {
+    if name.as_str() == HORIZON_NAME {
+        gate.set_erasure_count(Horizon::from_value(register.value.as_ref()).erasure_count);
+    } else if *name == *ROOT_NAME {
+        gate.set_deleted(is_deletion_marker(name, register.value.as_ref()));
     }
 }

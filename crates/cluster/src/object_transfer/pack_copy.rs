@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::fetch::Purpose;
 use super::{ObjectTransfer, TransferTarget};
 use crate::environment::TaskHandle;
-use crate::maintenance::erasure::read_collected_count;
 use crate::rpc::{Rpc, RpcResult, Service, read_value};
+use crate::tables::erasure_counts::read_collected_count;
 
 pub(super) const PACK_FILES_PATH: &str = "/pack-files";
 const MAX_PARALLEL_PACK_COUNT: usize = 4;

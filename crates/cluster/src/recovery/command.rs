@@ -9,9 +9,9 @@ use refquorum_placement::ClusterMap;
 use refquorum_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::unreadable_refs::DamageReport;
+use super::unreadable_refs::{DamageReport, RelatedRef, UnreadableRef};
+use crate::membership::MembershipDriver;
 use crate::membership::administration::find_node;
-use crate::membership::{MembershipDriver, RelatedRef, UnreadableRef};
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::{Credential, Error, RelatedRefsAction, Result};
 

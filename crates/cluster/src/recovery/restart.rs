@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::command::ListOccupancies;
+use crate::cluster_view::MAP_REGISTER;
 use crate::encoding::{decode_for_update, decode_value, encode_value};
 use crate::membership::MembershipDriver;
-use crate::membership::synchronization::MAP_REGISTER;
 use crate::rpc::{Rpc, RpcResult, Service};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);

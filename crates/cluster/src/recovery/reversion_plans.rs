@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::reverted_values::Findings;
 use crate::membership::MembershipDriver;
-use crate::repository::history::fallback_values::delete_fallback_value;
 use crate::rpc::{Rpc, RpcResult, Service};
+use crate::tables::history::fallback_values::delete_fallback_value;
 
 /// The newest state of a name that one source keeps. The default stands for none.
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -9,9 +9,9 @@ use std::time::SystemTime;
 use refquorum_replication::{Registers, TransactionId};
 use refquorum_types::{ObjectId, RefName, iterate_ancestors};
 
-use crate::repository::history::entries::{HistoryEntry, build_key, build_key_prefix, decode_name};
-use crate::repository::history::fallback_values::FallbackValue;
-use crate::repository::history::has_history;
+use crate::tables::history::entries::{HistoryEntry, build_key, build_key_prefix, decode_name};
+use crate::tables::history::fallback_values::FallbackValue;
+use crate::tables::history::has_history;
 
 /// Identifies the transaction that wrote a value.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

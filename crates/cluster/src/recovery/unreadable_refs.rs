@@ -17,10 +17,11 @@ use super::reverted_values::{Findings, RefValue};
 use crate::RelatedRefsAction;
 use crate::membership::MembershipDriver;
 use crate::replica_host::ReplicaHandle;
-use crate::repository::catalog::find_stored_name;
-use crate::repository::history::entries::{HISTORY_PREFIX, build_key, decode_entry};
-use crate::repository::history::fallback_values::visit_fallback_values;
 use crate::rpc::{Rpc, RpcResult, Service};
+use crate::tables::history::entries::{build_key, decode_entry};
+use crate::tables::history::fallback_values::visit_fallback_values;
+use crate::tables::keys::HISTORY_PREFIX;
+use crate::tables::registers::catalog::find_stored_name;
 
 /// A value that the source `node` holds, and that no source can read.
 #[derive(Debug, Serialize, Deserialize)]

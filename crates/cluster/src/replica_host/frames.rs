@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use refquorum_membership::RunPosition;
 use refquorum_replication::Message;
 use refquorum_storage::Verification;
 use refquorum_types::{Epoch, NodeId, RepositoryId};
@@ -12,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use super::{Event, ReplicaHandle, ReplicaHost};
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::BlockingPool;
-use crate::membership::RunPosition;
 use crate::object_transfer::attachment::{Attachment, store_attachment, try_store_attachment};
 
 /// How long a frame of a newer epoch waits for this node to adopt that epoch.

@@ -17,14 +17,15 @@ use tokio::sync::{Notify, oneshot};
 
 use super::large_messages::{SendQueues, is_large_message};
 use super::recent_pins::RecentPins;
-use super::records::{encode_records, index_divergence};
 use super::register_space::RegisterChange;
+use crate::context::diverged_names::index_divergence;
 use crate::context::{BALLOT_CEILING_KEY, NodeContext};
 use crate::encoding::encode_value;
-use crate::maintenance::erasure::update_insertion_gate;
 use crate::object_transfer::TransferTarget;
-use crate::repository::history::fallback_values::record_fallback_values;
-use crate::repository::history::{HORIZON_NAME, Horizon, KnownPurgeCount};
+use crate::object_transfer::insertion_gate::update_insertion_gate;
+use crate::tables::history::fallback_values::record_fallback_values;
+use crate::tables::registers::horizon::{HORIZON_NAME, Horizon, KnownPurgeCount};
+use crate::tables::registers::records::encode_records;
 use crate::tables::{Step, TABLES};
 
 pub(super) type ReadSender = oneshot::Sender<Result<Registers, ReadError>>;

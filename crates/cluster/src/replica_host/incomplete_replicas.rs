@@ -1,103 +1,21 @@
-//! Tracks the replicas that have merged registers without their objects, and fetches those once they fit.
+//! Fetches the objects of incomplete replicas once they fit.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::io;
-use std::ops::Bound;
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use parking_lot::RwLock;
-use refquorum_storage::Storage;
 use refquorum_types::{NodeId, QUORUM_SIZE, RepositoryId};
 use tokio::time::Instant;
 
 use super::ReplicaHost;
-use crate::encoding::{decode_value, encode_value};
 use crate::object_transfer::disk_space::{FULL_DISK_RETRY_DELAY, is_storage_full};
 use crate::rpc::RpcResult;
 
-/// The node's metadata has a key with this prefix for each incomplete replica.
-const KEY_PREFIX: &[u8] = b"incomplete/";
 /// Follows each replica that stays incomplete.
 const INCOMPLETE_REPLICA_PAUSE: Duration = Duration::from_millis(200);
 /// A fetch that did not fit is repeated after this time, or once the free space has grown by this many bytes.
 const FAILED_FETCH_DELAY: Duration = Duration::from_secs(30);
 const MIN_FREED_BYTES: u64 = 4 << 20;
-
-pub(crate) struct IncompleteReplicas {
-    storage: Arc<Storage>,
-    /// The number of merges without objects in each replica.
-    merge_counts: RwLock<BTreeMap<RepositoryId, u64>>,
-    /// Spares each vote and read the lock.
-    is_empty: AtomicBool,
-    /// The peers whose last heartbeat has reported an incomplete replica of any repository, or no space for objects.
-    peers: RwLock<BTreeSet<NodeId>>,
-}
-
-fn build_key(repository: &RepositoryId) -> Vec<u8> {
-    [KEY_PREFIX, &encode_value(repository)].concat()
-}
-
-impl IncompleteReplicas {
-    pub fn load_stored(storage: Arc<Storage>) -> io::Result<Self> {
-        let entries = storage.scan_metadata(KEY_PREFIX)?;
-        let counts = entries.iter().map(|(_, id)| Ok((decode_value(id)?, 0))).collect::<io::Result<_>>()?;
-        Ok(Self {
-            storage,
-            merge_counts: RwLock::new(counts),
-            is_empty: entries.is_empty().into(),
-            peers: RwLock::default(),
-        })
-    }
-
-    pub fn contains_replica(&self, repository: &RepositoryId) -> bool {
-        self.has_replicas() && self.merge_counts.read().contains_key(repository)
-    }
-
-    pub fn has_replicas(&self) -> bool {
-        !self.is_empty.load(Ordering::Acquire)
-    }
-
-    pub fn record_peer(&self, peer: NodeId, may_lack_objects: bool) {
-        let mut peers = self.peers.write();
-        if may_lack_objects {
-            peers.insert(peer)
-        } else {
-            peers.remove(&peer)
-        };
-    }
-
-    pub fn list_replicas(&self) -> Vec<RepositoryId> {
-        self.merge_counts.read().keys().cloned().collect()
-    }
-
-    /// The caller holds the lock of the replica, and appends the records of the merge afterwards.
-    pub(super) fn record_merge(&self, repository: &RepositoryId) {
-        let mut merge_counts = self.merge_counts.write();
-        *merge_counts.entry(repository.clone()).or_insert_with(|| {
-            tracing::warn!(?repository, "low disk space: merging refs without their objects");
-            self.storage.put_metadata(&build_key(repository), Some(&encode_value(repository)));
-            0
-        }) += 1;
-        self.is_empty.store(false, Ordering::Release);
-    }
-
-    /// Has no effect if another merge has followed `merge_count`.
-    fn remove_replica(&self, repository: &RepositoryId, merge_count: u64) {
-        let mut merge_counts = self.merge_counts.write();
-        if merge_counts.get(repository) == Some(&merge_count) {
-            merge_counts.remove(repository);
-            self.storage.put_metadata(&build_key(repository), None);
-            self.is_empty.store(merge_counts.is_empty(), Ordering::Release);
-        }
-    }
-
-    fn find_next_replica(&self, start_after: Option<&RepositoryId>) -> Option<(RepositoryId, u64)> {
-        let range = (start_after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        self.merge_counts.read().range(range).next().map(|(id, count)| (id.clone(), *count))
-    }
-}
 
 /// The fetches that did not fit. Each repetition takes the free space for a while, which refuses other writes.
 #[derive(Default)]

@@ -1,14 +1,15 @@
 //! The replicas that are in memory, and the host that connects each one to storage and transport.
 
+pub(crate) mod claims;
 mod driver;
 pub(crate) mod frames;
 mod host;
 pub(crate) mod incomplete_replicas;
 mod large_messages;
+pub(crate) mod majority_read;
 mod objects;
 mod pacing;
 mod recent_pins;
-mod records;
 pub(crate) mod register;
 pub(crate) mod register_space;
 pub(crate) mod revocation;
@@ -23,10 +24,6 @@ use tokio::sync::Semaphore;
 
 pub(crate) use self::driver::{Event, ReadOptions};
 pub(crate) use self::objects::list_common_tips;
-pub(crate) use self::records::{
-    list_diverged_repositories, list_ever_diverged_repositories, list_seat_digests, read_stored_seat_copy,
-    read_stored_value, read_stored_votes,
-};
 use self::revocation::RevocationTracker;
 pub(crate) use self::table::{ReplicaHandle, ReplicaTable};
 use self::timers::Timers;

@@ -3,15 +3,18 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use refquorum_placement::ClusterMap;
 use refquorum_replication::{Command, ReadError, Rejection, Selector, UpdateOutcome, UpdateRequest, Value};
 use refquorum_types::{Epoch, GroupId, NodeId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
+use super::claims::{Claim, Claims};
 use super::register_space::RegisterChange;
 use super::{ReadOptions, ReplicaHost};
+use crate::cluster_view::{MAP_REGISTER, Membership};
 use crate::credential::RevocationKey;
-use crate::repository::claims::{Claim, Claims};
+use crate::encoding::decode_value;
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::{Credential, Error, Result};
 
@@ -227,5 +230,16 @@ impl ReplicaHost {
             }
         }
         Err(self.context.build_no_quorum_error(NO_REPLICA_MESSAGE))
+    }
+}
+
+impl Membership {
+    /// Returns whether `request` writes a map whose proposer has missed a restart or recovery of the system group.
+    /// Such a map can be committed, because those leave the register unchanged, but no node may adopt it.
+    fn writes_bypassed_map(&self, request: &SwapRegister) -> bool {
+        let is_map = request.repository == RepositoryId::SYSTEM && request.name.as_str() == MAP_REGISTER;
+        let new =
+            request.new.as_ref().filter(|_| is_map).and_then(|bytes| decode_value::<ClusterMap>(bytes).ok());
+        new.zip(self.get_map()).is_some_and(|(new, own)| new.bypass_version < own.bypass_version)
     }
 }

@@ -8,9 +8,10 @@ use refquorum_types::{GroupId, NodeId, RefName, RepositoryId, RepositoryKey};
 
 use super::ReplicaHost;
 use crate::NodeContext;
-use crate::repository::catalog::is_deletion_marker;
-use crate::repository::confirmed::{GUARD_NAME, LOCK_NAME};
-use crate::repository::history::{HORIZON_NAME, VERSION_HORIZON_NAME};
+use crate::tables::registers::catalog::is_deletion_marker;
+use crate::tables::registers::horizon::HORIZON_NAME;
+use crate::tables::registers::version_horizon::VERSION_HORIZON_NAME;
+use crate::tables::registers::{GUARD_NAME, LOCK_NAME};
 
 /// A write takes this multiple of its register's size, for the vote, the register and the history in log and index.
 const WRITE_AMPLIFICATION: u64 = 4;

@@ -18,14 +18,15 @@ use super::ReplicaHost;
 use super::driver::{EventQueue, ReplicaView};
 use super::host::NodeHost;
 use super::large_messages::SendQueues;
-use super::records::load_state;
 use super::revocation::Confirmation;
 use crate::admission::Admission;
 use crate::environment::BlockingPool;
-use crate::maintenance::erasure::update_insertion_gate;
 use crate::object_transfer::TransferTarget;
-use crate::repository::history::KnownPurgeCount;
+use crate::object_transfer::insertion_gate::update_insertion_gate;
 use crate::rpc::RpcResult;
+use crate::tables::LocalReplica;
+use crate::tables::registers::horizon::KnownPurgeCount;
+use crate::tables::registers::records::load_state;
 
 const SHARD_COUNT: usize = 64;
 const SHORT_LOCK_TIMEOUT: Duration = Duration::from_millis(1);
@@ -324,6 +325,16 @@ impl ReplicaHost {
         replica.prepare_unload();
         self.timers.move_deadline(&handle.id, replica.get_host_mut().timer_deadline, None);
         true
+    }
+}
+
+impl LocalReplica for ReplicaHandle {
+    fn get_id(&self) -> &RepositoryId {
+        &self.id
+    }
+
+    fn get_registers(&self) -> Registers {
+        ReplicaHandle::get_registers(self)
     }
 }
 

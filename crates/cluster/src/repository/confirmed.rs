@@ -4,7 +4,6 @@ mod version_6;
 
 use std::io;
 use std::ops::Deref;
-use std::sync::LazyLock;
 
 use refquorum_git::{Error as GitError, IndexedPack};
 use refquorum_replication::{
@@ -13,13 +12,9 @@ use refquorum_replication::{
 use refquorum_storage::{InsertError, Pin};
 use refquorum_types::RefName;
 
-use super::catalog::ROOT_NAME;
+use crate::tables::registers::catalog::ROOT_NAME;
 use crate::{Credential, Error, MutableSettings, Repository, Result};
 
-/// The lock of large updates. No ref has this name, because a component of a ref name cannot start with a period.
-pub(crate) static LOCK_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from_trusted("refs/.lock"));
-/// It never has a value, so no update makes its deletion stale. See [`GuardedSnapshot::build_request`].
-pub(crate) static GUARD_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from_trusted("refs/.guard"));
 pub(super) const MAX_STORED_SIZE_NAME: &str = "max_stored_size";
 
 /// A repository for which a majority has confirmed, after the arrival of a request, that it has the requested name

@@ -1,21 +1,23 @@
 //! What clients do with repositories: the catalog, reads, updates, receipts, history and collection.
 
+pub(crate) mod audit;
 pub(crate) mod catalog;
-pub(crate) mod claims;
 mod clone_tips;
+pub(crate) mod collection;
 pub(crate) mod confirmed;
 mod group_query;
 pub(crate) mod history;
 mod inspection;
 mod listing;
 mod reads;
-pub(crate) mod receipt_archive;
 mod receipt_expiry;
+pub(crate) mod receipt_search;
 pub(crate) mod receipts;
 mod snapshot;
 mod transfer;
 mod unshallowed_commits;
 mod update;
+pub(crate) mod voters;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -24,9 +26,7 @@ use refquorum_types::{RepositoryId, RepositoryName};
 
 use self::catalog::NameCache;
 pub use self::catalog::renamed::RenamedPage;
-pub use self::catalog::{MutableSettings, PurgeScope, RepositorySettings};
-use self::claims::Claims;
-pub use self::claims::ProxiedWrite;
+pub use self::catalog::{PurgeScope, RepositorySettings};
 use self::clone_tips::CloneTips;
 pub use self::clone_tips::ReceivedTip;
 pub use self::confirmed::ConfirmedRepository;
@@ -34,15 +34,13 @@ pub use self::history::{HistoryCursor, HistoryPage, RefChange};
 pub use self::inspection::{ReplicaDescription, ReplicaState};
 pub use self::listing::RepositoryPage;
 pub use self::reads::Repository;
-pub use self::receipts::{Receipt, RequestDigest};
 pub use self::snapshot::RefSnapshot;
 use self::unshallowed_commits::UnshallowedCommits;
-pub use self::update::{MAX_INLINE_PACK_SIZE, RefError, RefUpdate, Writer};
-pub use crate::maintenance::audit::UnclonableRef;
-pub(crate) use crate::maintenance::collection::Collector;
-pub use crate::maintenance::erasure::ReplicaErasure;
+pub use self::update::{RefError, RefUpdate, Writer};
+use crate::collector::Collector;
 use crate::object_transfer::ObjectTransfer;
 use crate::replica_host::ReplicaHost;
+use crate::replica_host::claims::Claims;
 use crate::rpc::{Router, Service};
 use crate::{Credential, NodeContext, Result};
 
@@ -78,7 +76,7 @@ impl Service for Repositories {
         router.add_rpc::<unshallowed_commits::ExchangeUnshallowed>(self);
         router.add_rpc::<inspection::InspectReplica>(self);
         router.add_rpc::<listing::ListNames>(self);
-        router.add_rpc::<receipt_archive::FindReceipt>(self);
+        router.add_rpc::<receipt_search::FindReceipt>(self);
         router.add_rpc::<history::DeletePurgedEntries>(self);
         router.add_rpc::<history::ListPurgeCandidates>(self);
         router.add_rpc::<history::FindObjects>(self);

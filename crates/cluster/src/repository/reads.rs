@@ -12,9 +12,9 @@ use refquorum_types::{NodeId, ObjectFormat, ObjectId, RefName, RefTarget, Reposi
 use smallvec::{SmallVec, smallvec};
 
 use super::Repositories;
-use super::catalog::{CatalogEntry, ROOT_NAME};
 use crate::replica_host::register::select_register;
 use crate::replica_host::{Event, ReadOptions, ReplicaHandle};
+use crate::tables::registers::catalog::{CatalogEntry, ROOT_NAME};
 use crate::{Error, MutableSettings, RefSnapshot, Result};
 
 /// A push advertisement prepares ballots for at most this many scopes.

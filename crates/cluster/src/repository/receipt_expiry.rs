@@ -5,9 +5,10 @@ use std::io;
 use refquorum_replication::{Command, Value};
 use refquorum_types::{RefName, RepositoryId};
 
-use super::receipts::{RECEIPT_PREFIX, RECEIPT_RETENTION, build_expiry_command};
+use super::receipts::build_expiry_command;
 use crate::environment::BlockingPool;
 use crate::tables::register_ages::read_start_time;
+use crate::tables::registers::receipts::{RECEIPT_PREFIX, RECEIPT_RETENTION};
 use crate::{Repositories, Result};
 
 /// Bounds the request to the voters.

@@ -2,70 +2,23 @@
 //!
 //! Each ref has one internal register with its newest receipts. It is written in the same transaction as
 //! the ref, so of two updates with one request digest at most one commits, whatever value the ref has.
-//! The older receipts are in the [archive](super::receipt_archive).
+//! The older receipts are in the [archive](crate::tables::receipt_archive).
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::SystemTime;
 
-use refquorum_git::{BuiltCommit, ObjectKind, PackData, hash_object};
+use refquorum_git::{BuiltCommit, PackData};
 use refquorum_replication::{Command, Guard, Registers, Value};
-use refquorum_types::{ObjectFormat, ObjectId, RefName};
-use serde::{Deserialize, Serialize};
+use refquorum_types::{ObjectId, RefName};
 
-use crate::encoding::{decode_for_update, decode_value, encode_value};
+use crate::encoding::{decode_for_update, encode_value};
+use crate::tables::registers::receipts::{
+    MAX_RECEIPTS_PER_REF, RECEIPT_PREFIX, Receipt, RequestDigest, decode_receipts, find_next_eviction,
+};
 use crate::{RefError, RefUpdate, Repository, Result, Writer};
 
-/// No ref is in this directory, because a component of a ref name cannot start with a period.
-pub(crate) const RECEIPT_PREFIX: &str = "refs/.receipts/";
-const MAX_RECEIPTS_PER_REF: usize = 32;
-pub(super) const RECEIPT_RETENTION: Duration = Duration::from_hours(24);
 /// The creation of a register deletes the expired ones among this many others, in round-robin order, which
 /// bounds the number of registers without a background task.
 const SWEPT_REGISTER_COUNT: usize = 8;
-
-/// Identifies a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RequestDigest([u8; 16]);
-
-impl RequestDigest {
-    pub fn from_bytes(bytes: &[u8]) -> Self {
-        let oid = hash_object(ObjectFormat::Sha256, ObjectKind::Blob, bytes).expect("SHA-256 cannot fail");
-        Self(*oid.as_bytes().first_chunk().expect("a SHA-256 digest has 32 bytes"))
-    }
-}
-
-/// Records that a request has moved a ref to the commit `oid`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Receipt {
-    pub digest: RequestDigest,
-    pub oid: ObjectId,
-    pub tree: ObjectId,
-    pub time: SystemTime,
-    /// The latest committer time of the parents of this request and of all earlier ones to the ref, in Unix seconds.
-    /// Duplicates have one parent, so a request with a later parent is a duplicate of none of them.
-    #[serde(with = "refquorum_types::added_field")]
-    pub(super) max_parent_time: Option<i64>,
-}
-
-impl Receipt {
-    /// Versions up to 0.4.0 did not store the field. The expiry stands in for it, because no later time is in the past
-    /// while the receipt is valid.
-    fn get_max_parent_time(&self) -> i64 {
-        self.max_parent_time.unwrap_or_else(|| convert_to_unix_seconds(self.time + RECEIPT_RETENTION))
-    }
-
-    /// Returns false only if a request at `now` is no duplicate of this one, or of an earlier one that has not expired.
-    fn may_cover_request(&self, parent_time: i64, now: SystemTime) -> bool {
-        parent_time <= self.get_max_parent_time() || parent_time > convert_to_unix_seconds(now)
-    }
-
-    pub(super) fn is_expired(&self, now: SystemTime) -> bool {
-        self.time + RECEIPT_RETENTION <= now
-    }
-}
-
-fn convert_to_unix_seconds(time: SystemTime) -> i64 {
-    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs().cast_signed()
-}
 
 /// Returns the common prefix of the registers of the refs that start with `ref_prefix`.
 pub(super) fn build_register_prefix(ref_prefix: &str) -> String {
@@ -81,17 +34,6 @@ fn build_register_name(ref_name: &RefName) -> RefName {
 fn build_hashed_name(ref_name: &RefName) -> RefName {
     let digest = u128::from_be_bytes(RequestDigest::from_bytes(ref_name.as_str().as_bytes()).0);
     RefName::from_trusted(&format!("{RECEIPT_PREFIX}{digest:032x}"))
-}
-
-/// Returns the receipts in a register, newest first.
-fn decode_receipts(value: Option<&Value>) -> Result<Vec<Receipt>> {
-    Ok(value.and_then(Value::get_data).map(|data| decode_value(data)).transpose()?.unwrap_or_default())
-}
-
-/// Returns the oldest receipt, if `value` is that of a full register of receipts.
-pub(super) fn find_next_eviction(name: &RefName, value: Option<&Value>) -> Option<Receipt> {
-    let receipts = name.as_str().starts_with(RECEIPT_PREFIX).then(|| decode_receipts(value).ok())??;
-    receipts.get(MAX_RECEIPTS_PER_REF - 1).copied()
 }
 
 fn find_receipt(registers: &Registers, ref_name: &RefName, digest: RequestDigest) -> Result<Option<Receipt>> {
@@ -238,13 +180,14 @@ impl Repository {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
+    use std::time::{Duration, UNIX_EPOCH};
 
-    use refquorum_types::RepositoryName;
+    use refquorum_types::{ObjectFormat, RepositoryName};
 
     use super::*;
-    use crate::Credential;
-    use crate::RepositorySettings;
+    use crate::tables::registers::receipts::RECEIPT_RETENTION;
     use crate::test_node::TestNode;
+    use crate::{Credential, RepositorySettings};
 
     /// Returns false for a duplicate.
     fn add_receipt(registers: &mut BTreeMap<RefName, Value>, name: &str, request: usize, hours: u64) -> bool {
@@ -297,7 +240,8 @@ mod tests {
     #[test]
     fn receipt_without_a_parent_time_covers_every_request_until_its_expiry() {
         let (oid, time) = (ObjectFormat::Sha1.to_hash_kind().null(), UNIX_EPOCH);
-        let receipt = Receipt { digest: RequestDigest([0; 16]), oid, tree: oid, time, max_parent_time: None };
+        let receipt =
+            Receipt { digest: RequestDigest::from_bytes(b""), oid, tree: oid, time, max_parent_time: None };
         let expiry = time + RECEIPT_RETENTION;
         assert!(
             [0, 86_400, 86_401].iter().all(|parent_time| receipt.may_cover_request(*parent_time, expiry))
@@ -323,7 +267,8 @@ mod tests {
     /// Returns the creation of a register of about `size` bytes.
     fn build_creation(name: RefName, size: usize, time: SystemTime) -> Command {
         let oid = ObjectFormat::Sha1.to_hash_kind().null();
-        let receipt = Receipt { digest: RequestDigest([0; 16]), oid, tree: oid, time, max_parent_time: None };
+        let receipt =
+            Receipt { digest: RequestDigest::from_bytes(b""), oid, tree: oid, time, max_parent_time: None };
         let receipts = vec![receipt; size.div_ceil(encode_value(&receipt).len())];
         Command { name, expected: None, new: Some(Value::Data(encode_value(&receipts).into())) }
     }
@@ -372,7 +317,7 @@ mod tests {
             let name = RefName::from_trusted(name);
             let command = build_creation(build_register_name(&name), 1, SystemTime::now());
             run_command(&repository, &TestNode::build_writer(), command, None).await.unwrap();
-            let receipt = repository.find_local_receipt(&name, RequestDigest([0; 16])).unwrap();
+            let receipt = repository.find_local_receipt(&name, RequestDigest::from_bytes(b"")).unwrap();
             assert_eq!(receipt.is_some(), expected, "name={name}");
         }
     }
@@ -393,7 +338,7 @@ mod tests {
         let command = build_creation(build_register_name(&name), 1, SystemTime::now());
         let result = run_command(&repository, &TestNode::build_writer(), command, Some(guard)).await;
         assert_eq!(find_final_result(vec![Err(RefError::AtomicFailure), result]), None);
-        assert!(repository.find_local_receipt(&name, RequestDigest([0; 16])).unwrap().is_some());
+        assert!(repository.find_local_receipt(&name, RequestDigest::from_bytes(b"")).unwrap().is_some());
         // The sweep reaches it by wraparound.
         assert_eq!(
             iterate_registers(&repository.handle.get_registers(), &build_register_name(&name)).count(),

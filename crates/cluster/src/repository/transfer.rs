@@ -3,7 +3,7 @@
 use refquorum_replication::Selector;
 use refquorum_types::{ClusterVersion, TransferState};
 
-use super::history::{HORIZON_NAME, Horizon};
+use crate::tables::registers::horizon::{HORIZON_NAME, Horizon};
 use crate::{RefSnapshot, Repositories, Repository, Result};
 
 impl Repositories {

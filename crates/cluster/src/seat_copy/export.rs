@@ -17,8 +17,8 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::encoding::encode_value;
 use crate::membership::MembershipDriver;
 use crate::object_transfer::fetch::PackRequest;
-use crate::replica_host::{list_seat_digests, read_stored_seat_copy};
 use crate::rpc::{Rpc, RpcResult};
+use crate::tables::registers::records::{list_seat_digests, read_stored_seat_copy};
 
 const MAX_DIGEST_COUNT: usize = 4096;
 /// A response ends with the repository that reaches this count.

@@ -12,15 +12,15 @@ use refquorum_types::{NodeId, ObjectId, RepositoryId};
 
 use super::export::ExportPacks;
 use crate::NodeContext;
+use crate::collector::Collector;
 use crate::divergence::record_unattributed_writes;
 use crate::membership::MembershipDriver;
 use crate::object_transfer::division::remove_duplicates;
 use crate::object_transfer::fetch::{Boundary, PackRequest, Purpose};
 use crate::replica_host::register_space::RegisterChange;
 use crate::replica_host::{ReplicaHandle, list_common_tips};
-use crate::repository::Collector;
-use crate::repository::history::Horizon;
 use crate::rpc::{RpcResult, Service};
+use crate::tables::registers::horizon::Horizon;
 
 /// What one repository counts against `copy_rate`, in addition to its packs.
 const REPOSITORY_COST_BYTES: usize = 4096;
@@ -199,7 +199,7 @@ impl Importer<'_> {
     async fn copy_packs(&self, import: &mut Import) -> RpcResult<Option<Pin>> {
         let (transfer, target) = (&self.driver.transfer, &import.handle.transfer);
         let purpose = Purpose::Copy { is_throttled: self.is_throttled };
-        let erasure_count = Horizon::from_snapshots((&import.handle, &import.copies)).erasure_count;
+        let erasure_count = Horizon::from_snapshots((&*import.handle, &import.copies)).erasure_count;
         let pin = transfer.copy_packs(target, self.sources.claims[0].0, erasure_count, purpose).await.unwrap_or_else(|error| {
             tracing::info!(repository = ?import.handle.id, %error, "cannot copy all packs; fetching their objects");
             None

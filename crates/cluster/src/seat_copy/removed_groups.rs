@@ -8,36 +8,20 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use refquorum_membership::{SeatTask, View};
-use refquorum_types::GroupId;
+use refquorum_membership::SeatTask;
 
 use crate::context::write_metadata;
-use crate::encoding::{decode_value, encode_value};
+use crate::encoding::encode_value;
 use crate::environment::BlockingPool;
 use crate::membership::MembershipDriver;
+use crate::membership::removals::build_key;
 
-const RECORD_KEY_PREFIX: &[u8] = b"removed_groups/";
 /// Exists once every removal has a record. Versions up to 0.4.0 wrote none.
 const COMPLETENESS_KEY: &[u8] = b"removed_groups_are_recorded";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_mins(1);
 
-/// A removed group, and the storage id of its data.
-type Removal = (GroupId, u64);
-
-fn build_key(removal: &Removal) -> Vec<u8> {
-    [RECORD_KEY_PREFIX, &encode_value(removal)].concat()
-}
-
 impl MembershipDriver {
-    /// Follows the removal of the data of `group`, and precedes that of its occupancy.
-    pub(crate) async fn record_removal(&self, group: GroupId, storage_id: u64) {
-        let (storage, removal) = (&self.context.storage, (group, storage_id));
-        storage
-            .wait_until_indexed(storage.put_metadata(&build_key(&removal), Some(&encode_value(&removal))))
-            .await;
-    }
-
     /// Records, once per storage, an unverified removal of each group that an earlier version may have removed.
     async fn record_earlier_removals(&self) -> io::Result<()> {
         let (view, storage) = (self.context.membership.get_view(), &self.context.storage);
@@ -53,18 +37,6 @@ impl MembershipDriver {
         }
         write_metadata(storage, COMPLETENESS_KEY, &true).await;
         Ok(())
-    }
-
-    fn list_unverified_removals(&self, view: &View) -> io::Result<Vec<Removal>> {
-        let records = self.context.storage.scan_metadata(RECORD_KEY_PREFIX)?.into_iter();
-        let mut removals: Vec<Removal> =
-            records.map(|(_, value)| decode_value(&value)).collect::<io::Result<_>>()?;
-        removals.retain(|(_, storage_id)| *storage_id != view.state.identity.storage_id);
-        Ok(removals)
-    }
-
-    pub(crate) fn list_unerased_groups(&self, view: &View) -> io::Result<BTreeSet<GroupId>> {
-        Ok(self.list_unverified_removals(view)?.into_iter().map(|(group, _)| group).collect())
     }
 
     pub(crate) async fn run_removed_group_erasures(self: Arc<Self>) {

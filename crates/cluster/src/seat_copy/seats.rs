@@ -10,8 +10,8 @@ use refquorum_membership::{Occupancy, SeatTask, View};
 use refquorum_types::GroupId;
 use tokio::time::Instant;
 
+use crate::data_directory::list_quarantine_directories;
 use crate::membership::MembershipDriver;
-use crate::membership::data_directory::list_quarantine_directories;
 use crate::rpc::RpcResult;
 
 /// A small group spends most of its copy on round trips and syncs, and `copy_rate` limits the large ones.
@@ -141,10 +141,6 @@ impl MembershipDriver {
     fn is_disk_full(&self) -> bool {
         let space = self.context.storage.get_disk_space();
         space.available_bytes < space.capacity_bytes / MIN_FREE_SPACE_DIVISOR
-    }
-
-    pub(crate) fn has_damaged_files(&self) -> bool {
-        !list_quarantine_directories(&self.context.config.data_directory).is_ok_and(|paths| paths.is_empty())
     }
 
     fn delete_quarantine(&self) {

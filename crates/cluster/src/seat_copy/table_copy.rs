@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use refquorum_membership::SourceClaim;
+use refquorum_replication::SeatCopy;
 use refquorum_storage::{Pin, SpaceUse, StateBatch};
 use refquorum_types::{NodeId, ObjectId};
 use serde::{Deserialize, Serialize};
@@ -13,11 +14,12 @@ use serde::{Deserialize, Serialize};
 use super::import::list_haves;
 use crate::membership::MembershipDriver;
 use crate::object_transfer::fetch::Purpose;
-use crate::repository::history::Purges;
+use crate::replica_host::ReplicaHandle;
 use crate::retention::RunningTime;
 use crate::retention::rules::merge_start_times;
 use crate::rpc::{Rpc, RpcResult, Service};
-use crate::tables::{Row, RowRange, RowSummary, Snapshots, TABLES, find_table};
+use crate::tables::registers::version_horizon::Purges;
+use crate::tables::{Row, RowRange, RowSummary, TABLES, find_table};
 
 /// The objects of one response are fetched together, so a larger one has more parallel packs.
 pub(super) const MAX_SCANNED_ROW_COUNT: usize = 32_768;
@@ -85,6 +87,9 @@ impl Rpc for ExportRows {
     }
 }
 
+/// Like [`Snapshots`](crate::tables::Snapshots), with the handle that a fetch of objects needs.
+type HandleSnapshots<'a> = (&'a Arc<ReplicaHandle>, &'a [SeatCopy]);
+
 impl MembershipDriver {
     /// Copies the rows of `sources`, with their ages and objects. It must precede the import of the snapshots, so that
     /// the registers of an interrupted copy are never newer than its tables.
@@ -93,7 +98,7 @@ impl MembershipDriver {
     pub(crate) async fn copy_tables(
         self: &Arc<Self>,
         sources: &[Source],
-        repositories: &[Snapshots<'_>],
+        repositories: &[HandleSnapshots<'_>],
         is_incremental: bool,
     ) -> RpcResult<()> {
         let (context, mut all_ranges) = (&self.context, VecDeque::new());
@@ -101,13 +106,15 @@ impl MembershipDriver {
             repositories.iter().map(|snapshots| (&snapshots.0.id, *snapshots)).collect();
         for table in TABLES {
             for snapshots in repositories.values() {
-                all_ranges.extend(table.list_ranges(*snapshots, is_incremental, context));
+                all_ranges.extend(table.list_ranges((&**snapshots.0, snapshots.1), is_incremental, context));
             }
         }
         for (index, &source) in sources.iter().enumerate() {
             let mut voted_pages = Vec::new();
             for &snapshots in repositories.values() {
-                let rows = TABLES.map(|table| table.list_voted_rows(&snapshots.1[index], snapshots, context));
+                let rows = TABLES.map(|table| {
+                    table.list_voted_rows(&snapshots.1[index], (&**snapshots.0, snapshots.1), context)
+                });
                 voted_pages.push((snapshots, rows.concat()));
             }
             self.store_pages(source, voted_pages, None).await?;
@@ -149,7 +156,7 @@ impl MembershipDriver {
     async fn store_pages(
         self: &Arc<Self>,
         source: Source,
-        pages: Vec<(Snapshots<'_>, Vec<Row>)>,
+        pages: Vec<(HandleSnapshots<'_>, Vec<Row>)>,
         source_time: Option<RunningTime>,
     ) -> RpcResult<()> {
         let (now, mut pins) = (self.context.get_running_time(), Vec::new());
@@ -171,12 +178,12 @@ impl MembershipDriver {
     /// Returns the rows to write, with local times.
     async fn select_new_rows(
         &self,
-        snapshots: Snapshots<'_>,
+        snapshots: HandleSnapshots<'_>,
         rows: Vec<Row>,
         convert_time: impl Fn(RunningTime) -> RunningTime + Send + 'static,
     ) -> io::Result<Vec<(Row, RowSummary)>> {
         let (storage, repository) = (self.context.storage.clone(), snapshots.0.id.clone());
-        let purges = Purges::from_snapshots(snapshots)?;
+        let purges = Purges::from_snapshots((&**snapshots.0, snapshots.1))?;
         let select_rows = move || {
             let mut new_rows = Vec::new();
             for row in rows {
@@ -204,7 +211,7 @@ impl MembershipDriver {
     async fn store_rows(
         self: &Arc<Self>,
         source: Source,
-        (handle, _): Snapshots<'_>,
+        (handle, _): HandleSnapshots<'_>,
         mut rows: Vec<(Row, RowSummary)>,
     ) -> RpcResult<Option<Pin>> {
         if rows.is_empty() {

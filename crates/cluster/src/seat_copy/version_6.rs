@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use super::table_copy::{ExportRows, ExportedRows, MAX_SCANNED_ROW_COUNT};
 use crate::encoding::{decode_value, encode_value};
 use crate::membership::MembershipDriver;
-use crate::repository::receipt_archive::{ArchiveEntry, ArchivePosition};
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::keys::{HISTORY_PREFIX, RECEIPT_ENTRY_PREFIX};
+use crate::tables::receipt_archive::{ArchiveEntry, ArchivePosition};
 use crate::tables::{Row, RowRange, find_table};
 
 const MAX_RECEIPT_COUNT: usize = 4096;

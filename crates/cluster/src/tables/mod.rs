@@ -1,12 +1,15 @@
-//! State that each replica derives from the changes of its registers, and keeps on disk until it expires.
+//! The stored state of a replica: its registers, and the tables that it derives from their changes and keeps on disk
+//! until they expire.
 
-pub(crate) mod expiry;
+pub(crate) mod deletion;
+pub(crate) mod erasure_counts;
+pub(crate) mod history;
 pub(crate) mod keys;
-mod majority_read;
+pub(crate) mod receipt_archive;
 pub(crate) mod register_ages;
+pub(crate) mod registers;
 
 use std::io;
-use std::sync::Arc;
 use std::time::SystemTime;
 
 use refquorum_replication::{Record, Register, Registers, SeatCopy};
@@ -14,11 +17,12 @@ use refquorum_storage::{StateBatch, Storage};
 use refquorum_types::{ObjectId, RepositoryId};
 use serde::{Deserialize, Serialize};
 
+use self::history::table::HistoryTable;
+use self::receipt_archive::ReceiptTable;
 use self::register_ages::RegisterAgeTable;
+use self::registers::horizon::Horizon;
+use self::registers::version_horizon::Purges;
 use crate::NodeContext;
-use crate::replica_host::ReplicaHandle;
-use crate::repository::history::{HistoryTable, Horizon, Purges};
-use crate::repository::receipt_archive::ReceiptTable;
 use crate::retention::{Observation, RunningTime};
 
 /// A scan starts with this many rows, and doubles their number while it needs all of them.
@@ -35,7 +39,14 @@ pub(crate) type Row = (Vec<u8>, Vec<u8>);
 pub(crate) type RowPage = (Vec<Row>, Option<RowRange>);
 
 /// A repository with the snapshot of each source of a seat copy, including its votes.
-pub(crate) type Snapshots<'a> = (&'a Arc<ReplicaHandle>, &'a [SeatCopy]);
+pub(crate) type Snapshots<'a> = (&'a dyn LocalReplica, &'a [SeatCopy]);
+
+/// The destination of a seat copy.
+pub(crate) trait LocalReplica: Sync {
+    fn get_id(&self) -> &RepositoryId;
+
+    fn get_registers(&self) -> Registers;
+}
 
 /// A replica records a row in the log record of a change, so the three voters of a transaction hold its rows, and any
 /// majority includes a holder. A seat copy keeps that true, because it takes the rows of all its sources.

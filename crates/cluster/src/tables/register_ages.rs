@@ -6,28 +6,25 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
-use std::time::Duration;
 
 use refquorum_replication::{Record, Value};
 use refquorum_storage::{StateBatch, Storage};
-use refquorum_types::{QUORUM_SIZE, RefName, RepositoryId};
+use refquorum_types::{RefName, RepositoryId};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::deletion::is_retained_root;
 use super::keys::REGISTER_AGE_PREFIX;
+use super::registers::catalog::ROOT_NAME;
+use super::registers::receipts::RECEIPT_PREFIX;
+use super::registers::records::read_stored_value;
 use super::{
     DerivedTable, ReplicaView, Row, RowPage, RowRange, RowSummary, Snapshots, Step, find_newest_register,
 };
 use crate::NodeContext;
 use crate::encoding::{decode_value, encode_value};
-use crate::replica_host::read_stored_value;
-use crate::repository::Collector;
-use crate::repository::catalog::ROOT_NAME;
-use crate::repository::catalog::expiry::is_retained_root;
-use crate::repository::receipts::RECEIPT_PREFIX;
-use crate::retention::{Observation, Observations, RunningTime};
+use crate::retention::{Observation, RunningTime};
 
-const COPIED_SUFFIX: u8 = 0;
+pub(crate) const COPIED_SUFFIX: u8 = 0;
 const RECORDED_SUFFIX: u8 = 1;
 
 pub(crate) struct RegisterAgeTable;
@@ -36,17 +33,17 @@ fn has_age(name: &RefName, value: &Value) -> bool {
     name.as_str().starts_with(RECEIPT_PREFIX) || (*name == *ROOT_NAME && is_retained_root(value))
 }
 
-fn build_key_prefix(name: &RefName, value: &Value) -> Vec<u8> {
+pub(crate) fn build_key_prefix(name: &RefName, value: &Value) -> Vec<u8> {
     let hash = xxh3_128(value.get_data().map_or(&[], |data| data));
     [REGISTER_AGE_PREFIX, name.as_str().as_bytes(), b"\0", &hash.to_be_bytes()].concat()
 }
 
-fn build_key(key_prefix: &[u8], suffix: u8) -> Vec<u8> {
+pub(crate) fn build_key(key_prefix: &[u8], suffix: u8) -> Vec<u8> {
     [key_prefix, &[suffix]].concat()
 }
 
 /// Returns the register's name, and `key` without its suffix.
-fn decode_key(key: &[u8]) -> io::Result<(RefName, &[u8])> {
+pub(crate) fn decode_key(key: &[u8]) -> io::Result<(RefName, &[u8])> {
     let name = key[REGISTER_AGE_PREFIX.len()..].split(|byte| *byte == 0).next().unwrap_or_default();
     Ok((RefName::from_trusted(str::from_utf8(name).map_err(io::Error::other)?), &key[..key.len() - 1]))
 }
@@ -120,7 +117,7 @@ impl DerivedTable for RegisterAgeTable {
             let value = find_newest_register(snapshots, name.as_str())?.value?;
             let key = build_key(&build_key_prefix(name, &value), COPIED_SUFFIX);
             (has_age(name, &value) && local.get_value(name.as_str()) != Some(&value))
-                .then(|| RowRange::from_prefix(&handle.id, key))
+                .then(|| RowRange::from_prefix(handle.get_id(), key))
         };
         names.into_iter().filter_map(build_range).collect()
     }
@@ -134,7 +131,7 @@ impl DerivedTable for RegisterAgeTable {
 }
 
 /// Returns `None` unless the indexed register has the value of `key_prefix`.
-fn read_current_start_time(
+pub(crate) fn read_current_start_time(
     storage: &Storage,
     repository: &RepositoryId,
     name: &RefName,
@@ -147,37 +144,4 @@ fn read_current_start_time(
     let start_time = read_start_time(storage, repository, name, &value)?;
     // A concurrent change of the register deletes its rows.
     Ok((read_stored_value(storage, repository, name)? == Some(value)).then_some(start_time))
-}
-
-impl Collector {
-    /// Deletes the rows of a seat copy whose values the replica has not imported.
-    pub(crate) async fn prune_register_ages(&self, repository: &RepositoryId) -> io::Result<()> {
-        let (storage, id) = (self.context.storage.clone(), repository.clone());
-        let is_outdated = move |(key, _): &Row| {
-            let (name, key_prefix) = decode_key(key)?;
-            Ok(key.ends_with(&[COPIED_SUFFIX])
-                && read_current_start_time(&storage, &id, &name, key_prefix)?.is_none())
-        };
-        self.delete_selected_rows(repository, &RegisterAgeTable, is_outdated).await
-    }
-
-    /// Returns those of `registers` whose values three replicas have each had for `retention`.
-    pub(crate) async fn select_expired_registers(
-        self: &Arc<Self>,
-        repository: &RepositoryId,
-        mut registers: Vec<(RefName, Value)>,
-        retention: Duration,
-    ) -> Vec<(RefName, Value)> {
-        let build_row =
-            |(name, value): &_| (build_key(&build_key_prefix(name, value), COPIED_SUFFIX), Vec::new());
-        let is_final = |result: &Observations| {
-            let is_young =
-                |observation: &&_| matches!(observation, Observation::Age(age) if *age < retention);
-            result.has_proven_age(retention) || result.0.iter().filter(is_young).count() >= QUORUM_SIZE
-        };
-        let rows = registers.iter().map(build_row).collect();
-        let mut results = self.observe_rows(repository, rows, is_final).await.into_iter();
-        registers.retain(|_| results.next().is_some_and(|result| result.has_proven_age(retention)));
-        registers
-    }
 }

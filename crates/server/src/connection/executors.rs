@@ -35,7 +35,7 @@ impl ExecutorKind {
 }
 
 /// The kind of an executor, and its index in its set.
-pub(super) type ExecutorId = (ExecutorKind, usize);
+pub(crate) type ExecutorId = (ExecutorKind, usize);
 
 thread_local! {
     static CURRENT_EXECUTOR: Cell<ExecutorId> = const { Cell::new((ExecutorKind::WORKERS, 0)) };
@@ -46,7 +46,7 @@ pub(crate) fn get_executor_kind() -> ExecutorKind {
     CURRENT_EXECUTOR.get().0
 }
 
-pub(super) fn get_executor_id() -> ExecutorId {
+pub(crate) fn get_executor_id() -> ExecutorId {
     CURRENT_EXECUTOR.get()
 }
 

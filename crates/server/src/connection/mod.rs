@@ -1,22 +1,19 @@
 //! Client connections: their admission, the threads that serve them, and their timeouts.
 
-mod client_stream;
-mod executors;
-mod listener;
-mod movable_socket;
+pub(crate) mod executors;
 mod queue_delay;
-mod table;
+pub(crate) mod table;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
 
-pub(crate) use executors::{ExecutorKind, Executors, get_executor_kind};
 use futures_util::task::AtomicWaker;
-pub(crate) use listener::{accept_connections, bind_listener};
-pub(crate) use table::ConnectionTable;
 use tokio::sync::Notify;
+
+pub(crate) use executors::{ExecutorKind, Executors, get_executor_kind};
+pub(crate) use table::ConnectionTable;
 
 /// A connection moves to a reader thread after this many consecutive reads. One `git fetch` usually has three.
 const MIN_READER_READ_COUNT: u32 = 4;
@@ -33,15 +30,15 @@ pub(crate) struct ConnectionState {
     opened_at: Instant,
     /// From `opened_at` to the last write.
     last_write_milliseconds: AtomicU64,
-    has_received_request: AtomicBool,
+    pub has_received_request: AtomicBool,
     is_handling_request: AtomicBool,
-    is_long_poll: AtomicBool,
+    pub is_long_poll: AtomicBool,
     consecutive_read_count: AtomicU32,
     /// The further hot requests after which the connection is hot.
     remaining_hot_count: AtomicU32,
-    is_closing: AtomicBool,
+    pub is_closing: AtomicBool,
     /// Wakes the connection's task when `is_closing` is set.
-    waker: AtomicWaker,
+    pub waker: AtomicWaker,
 }
 
 impl ConnectionState {
@@ -90,7 +87,7 @@ impl ConnectionState {
         self.remaining_hot_count.store(count, Relaxed);
     }
 
-    fn select_executor_kind(&self) -> ExecutorKind {
+    pub fn select_executor_kind(&self) -> ExecutorKind {
         ExecutorKind { is_reader: self.is_reader(), is_hot: self.remaining_hot_count.load(Relaxed) == 0 }
     }
 
@@ -98,7 +95,7 @@ impl ConnectionState {
         self.consecutive_read_count.load(Relaxed) >= MIN_READER_READ_COUNT
     }
 
-    fn record_write(&self) {
+    pub fn record_write(&self) {
         self.last_write_milliseconds.store(self.opened_at.elapsed().as_millis() as u64, Relaxed);
     }
 

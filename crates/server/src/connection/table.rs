@@ -31,7 +31,7 @@ pub(crate) struct ConnectionTable {
 }
 
 /// Removes its connection from the table when it is dropped.
-pub(super) struct Registration {
+pub(crate) struct Registration {
     pub state: Arc<ConnectionState>,
     table: Arc<ConnectionTable>,
     key: usize,
@@ -68,11 +68,11 @@ impl ConnectionTable {
         self.connections.lock().len()
     }
 
-    pub(super) async fn acquire_permit(&self) -> OwnedSemaphorePermit {
+    pub(crate) async fn acquire_permit(&self) -> OwnedSemaphorePermit {
         self.permits.clone().acquire_owned().await.expect("the semaphore is never closed")
     }
 
-    pub(super) fn register_connection(self: &Arc<Self>, permit: OwnedSemaphorePermit) -> Registration {
+    pub(crate) fn register_connection(self: &Arc<Self>, permit: OwnedSemaphorePermit) -> Registration {
         let (now, mut connections) = (Instant::now(), self.connections.lock());
         if connections.len() >= self.target_count {
             self.exceeds_target.notify_one();

@@ -15,10 +15,10 @@ use refquorum_transport::Body;
 use refquorum_types::{RefName, RefTarget};
 use smallvec::SmallVec;
 
+use super::FetchRefs;
 use super::haves::record_received_tip;
 use super::keepalive::wait_with_keepalives;
-use super::{FetchRefs, get_protocol_version};
-use crate::call::{Call, RequestId};
+use crate::call::{Call, RequestId, get_protocol_version};
 use crate::error::{Error, Result};
 use crate::listing::{LineFormat, ListingWriter};
 use crate::read_batch::ReadBatch;

@@ -8,14 +8,8 @@ pub(crate) mod push;
 mod upload;
 
 use refquorum_cluster::{RefSnapshot, Repository};
-use refquorum_git::upload_pack::{self, ProtocolVersion};
+use refquorum_git::upload_pack::{self};
 use refquorum_types::RefTarget;
-
-use crate::call::{Call, GIT_PROTOCOL_HEADER};
-
-pub(crate) fn get_protocol_version(call: &Call<'_>) -> ProtocolVersion {
-    ProtocolVersion::from_header(call.head.headers.get(GIT_PROTOCOL_HEADER).map(|value| value.as_bytes()))
-}
 
 /// A snapshot with the `HEAD` of its repository.
 struct FetchRefs<'a> {

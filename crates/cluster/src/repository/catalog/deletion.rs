@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use refquorum_types::{RepositoryId, RepositoryName};
 
-use super::records::{RepositoryState, Root, RootRecord};
 use super::resolution::ObservedRoot;
 use super::{MAX_ATTEMPT_COUNT, RepositorySettings, build_contention_error};
+use crate::tables::registers::catalog::{RepositoryState, Root, RootRecord};
 use crate::{Credential, Error, Repositories, Result};
 
 /// The repositories of a name that a purge removes.

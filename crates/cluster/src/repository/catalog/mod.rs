@@ -10,7 +10,6 @@ pub(crate) mod expiry;
 pub(crate) mod name_check;
 pub(crate) mod name_repair;
 pub(crate) mod nameless;
-mod records;
 pub(crate) mod renamed;
 mod resolution;
 
@@ -24,15 +23,13 @@ use refquorum_types::{
 };
 
 pub use self::deletion::PurgeScope;
-pub use self::records::MutableSettings;
-pub(crate) use self::records::{
-    CatalogEntry, ROOT_NAME, find_changed_default_branch, find_stored_name, is_deletion_marker,
-};
-use self::records::{ENTRY_NAME, Root, RootRecord};
 pub(super) use self::resolution::NameObservation;
 use super::Repositories;
 use crate::encoding::decode_value;
-use crate::replica_host::read_stored_value;
+use crate::tables::registers::catalog::{
+    CatalogEntry, ENTRY_NAME, MutableSettings, ROOT_NAME, Root, RootRecord, find_changed_default_branch,
+};
+use crate::tables::registers::records::read_stored_value;
 use crate::{Credential, Error, RefSnapshot, Repository, Result};
 
 const CACHED_NAME_COUNT: usize = 32_768;

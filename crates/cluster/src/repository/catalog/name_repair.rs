@@ -17,10 +17,12 @@ use refquorum_types::{Epoch, GroupId, RefName, RepositoryId, RepositoryKey, Repo
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::build_contention_error;
-use super::records::{CatalogEntry, MutableSettings, ROOT_NAME, RepositoryState, Root, RootRecord};
 use super::resolution::{FreeName, ObservedRoot};
 use crate::encoding::{decode_value, encode_value};
-use crate::replica_host::read_stored_seat_copy;
+use crate::tables::registers::catalog::{
+    CatalogEntry, MutableSettings, ROOT_NAME, RepositoryState, Root, RootRecord,
+};
+use crate::tables::registers::records::read_stored_seat_copy;
 use crate::{Credential, Error, Repositories, Result};
 
 /// The node's metadata has such a key for each group, with the recovery epoch under which it was last checked.

@@ -16,12 +16,12 @@ use serde::{Deserialize, Serialize};
 
 use super::build_contention_error;
 use super::name_repair::{build_substitute_record, iterate_values};
-use super::records::{CatalogEntry, ENTRY_NAME, ROOT_NAME, Root};
 use crate::encoding::decode_value;
-use crate::replica_host::read_stored_seat_copy;
 use crate::repository::group_query::GroupResponse;
-use crate::repository::history::has_history;
 use crate::rpc::{Rpc, RpcResult};
+use crate::tables::history::has_history;
+use crate::tables::registers::catalog::{CatalogEntry, ENTRY_NAME, ROOT_NAME, Root};
+use crate::tables::registers::records::read_stored_seat_copy;
 use crate::{Credential, Repositories, Result};
 
 const SUBSTITUTE_OWNER: &str = "refquorum-recovered";

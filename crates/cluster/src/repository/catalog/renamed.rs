@@ -13,11 +13,11 @@ use refquorum_storage::Storage;
 use refquorum_types::{NodeId, RepositoryId, RepositoryKey, RepositoryName};
 use serde::{Deserialize, Serialize};
 
-use super::records::{ROOT_NAME, RepositoryState, Root};
-use crate::replica_host::{read_stored_value, read_stored_votes};
 use crate::repository::group_query::GroupResponse;
 use crate::repository::listing::CONCURRENT_CHECK_COUNT;
 use crate::rpc::{Rpc, RpcResult};
+use crate::tables::registers::catalog::{ROOT_NAME, RepositoryState, Root};
+use crate::tables::registers::records::{read_stored_value, read_stored_votes};
 use crate::{Repositories, Result};
 
 /// The repositories and catalog entries that each node examines for one page.

@@ -4,9 +4,11 @@ use bytes::Bytes;
 use refquorum_types::encoding::{decode_for_update, decode_value, encode_value};
 use refquorum_types::{RepositoryId, RepositoryKey, RepositoryName};
 
-use super::records::{CatalogEntry, ENTRY_NAME, ROOT_NAME, RepositoryState, Root, RootRecord};
 use super::{MAX_ATTEMPT_COUNT, build_contention_error, refuse_if_unknown};
 use crate::replica_host::register::{ReadRegister, SwapRegister};
+use crate::tables::registers::catalog::{
+    CatalogEntry, ENTRY_NAME, ROOT_NAME, RepositoryState, Root, RootRecord,
+};
 use crate::{Credential, Error, Repositories, Result};
 
 /// The result of a read of a root.

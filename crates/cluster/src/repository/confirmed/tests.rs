@@ -5,6 +5,7 @@ use refquorum_types::RepositoryName;
 
 use super::*;
 use crate::NodeCommand;
+use crate::tables::registers::LOCK_NAME;
 use crate::test_node::TestNode;
 
 fn build_creation(repository: &ConfirmedRepository, name: &str) -> GuardedRequest {

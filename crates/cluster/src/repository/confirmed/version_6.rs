@@ -2,8 +2,8 @@
 
 use refquorum_types::{ClusterVersion, RefName};
 
-use super::{GUARD_NAME, LOCK_NAME};
 use crate::NodeContext;
+use crate::tables::registers::{GUARD_NAME, LOCK_NAME};
 
 /// Returns the register whose write orders a transaction with the root. Unlike [`GUARD_NAME`], [`LOCK_NAME`]
 /// conflicts with every large update.

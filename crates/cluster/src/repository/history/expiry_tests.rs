@@ -5,11 +5,11 @@ use std::time::Duration;
 use refquorum_storage::StateBatch;
 use refquorum_types::{Epoch, ObjectId, RefName};
 
-use super::VERSION_HORIZON_NAME;
-use super::entries::{HISTORY_PREFIX, HistoryEntry, decode_entry, encode_entry};
-use super::version_horizon::MAX_HORIZON_SIZE;
 use crate::retention::tests::{set_row_ages, wait_for_all_voters};
 use crate::tables::Row;
+use crate::tables::history::entries::{HistoryEntry, decode_entry, encode_entry};
+use crate::tables::keys::HISTORY_PREFIX;
+use crate::tables::registers::version_horizon::{MAX_HORIZON_SIZE, VERSION_HORIZON_NAME};
 use crate::test_node::{TestNode, push_blob_to_ref, wait_until};
 use crate::{Error, RefUpdate, Repository, Result};
 

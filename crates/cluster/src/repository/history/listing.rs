@@ -12,14 +12,14 @@ use refquorum_types::{NodeId, ObjectId, QUORUM_SIZE, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::entries::{HistoryEntry, build_key, encode_entry, is_expired, scan_entries};
-use super::version_horizon::RefHorizon;
-use super::{Horizon, Purges, VERSION_HORIZON_NAME};
 use crate::encoding::encode_value;
 use crate::replica_host::ReplicaHandle;
 use crate::repository::Repositories;
 use crate::retention::{Observations, RunningTime};
 use crate::rpc::{Rpc, RpcResult};
+use crate::tables::history::entries::{HistoryEntry, build_key, encode_entry, is_expired, scan_entries};
+use crate::tables::registers::horizon::Horizon;
+use crate::tables::registers::version_horizon::{Purges, RefHorizon, VERSION_HORIZON_NAME};
 use crate::{Error, Repository, Result};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -308,8 +308,8 @@ impl Repository {
 mod tests {
     use refquorum_replication::{AcceptTime, ReplacementCause};
 
-    use super::super::entries::{build_key, decode_entry};
     use super::*;
+    use crate::tables::history::entries::{build_key, decode_entry};
 
     #[test]
     fn splits_the_merged_changes_of_the_first_release() {

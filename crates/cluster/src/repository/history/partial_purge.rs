@@ -10,11 +10,12 @@ use refquorum_types::{NodeId, QUORUM_SIZE, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::entries::{HISTORY_PREFIX, HistoryEntry, build_end_key, decode_entry, decode_name, is_expired};
-use super::version_horizon::{MAX_HORIZON_SIZE, RefHorizon, estimate_ref_size};
 use crate::retention::Observations;
 use crate::retention::rules::PurgeDecision;
 use crate::rpc::{Rpc, RpcResult};
+use crate::tables::history::entries::{HistoryEntry, build_end_key, decode_entry, decode_name, is_expired};
+use crate::tables::keys::HISTORY_PREFIX;
+use crate::tables::registers::version_horizon::{MAX_HORIZON_SIZE, RefHorizon, estimate_ref_size};
 use crate::tables::{ReplicaView, Row};
 use crate::{ConfirmedRepository, Error, Repositories, Result};
 

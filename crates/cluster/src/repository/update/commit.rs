@@ -7,7 +7,7 @@ use refquorum_replication::{Guard, Rejection, TransactionId, UpdateOutcome};
 
 use super::Update;
 use super::large_updates::UpdatePermit;
-use crate::repository::claims::Claim;
+use crate::replica_host::claims::Claim;
 use crate::repository::confirmed::{GuardedRequest, GuardedSnapshot};
 use crate::{ConfirmedRepository, Error, Result};
 

@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::admission::growth::{GrowthPermit, compute_allowance, compute_size_threshold};
 use crate::replica_host::ReadOptions;
-use crate::repository::confirmed::LOCK_NAME;
+use crate::tables::registers::LOCK_NAME;
 use crate::{ConfirmedRepository, Error, Repository, Result};
 
 /// Sizes count 64 bytes and the name for each ref, as `max_refs_size` does.

@@ -31,13 +31,11 @@ pub(super) use self::large_updates::{MAX_LARGE_SIZE_IN_FLIGHT, ObservedLocks};
 use self::replicate::StoredPack;
 use crate::admission::Turn;
 use crate::environment::BlockingPool;
+use crate::object_transfer::attachment::MAX_INLINE_PACK_SIZE;
 use crate::replica_host::ReadOptions;
 use crate::repository::history::SearchScope;
 use crate::{ConfirmedRepository, Credential, Error, ProxiedWrite, Repository, Result};
 
-/// A pack up to this size travels with the Accept and shares the vote's fsync. A larger one would delay
-/// the small messages and log records behind it, so it goes to a file and the replicas fetch it.
-pub const MAX_INLINE_PACK_SIZE: usize = 128 << 10;
 /// Bounds the validations of one pack that follow a fetch of its missing objects.
 const MAX_REVALIDATION_COUNT: usize = 4;
 

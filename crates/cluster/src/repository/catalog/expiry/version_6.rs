@@ -1,46 +1,15 @@
 //! In cluster version 6, each replica measures the retention of a deleted repository by its own time of day.
 
-use std::io;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures_util::future::join_all;
-use refquorum_storage::{StateBatch, Storage};
 use refquorum_types::{NodeId, QUORUM_SIZE, RepositoryId};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{decode_value, encode_value};
+use crate::Repositories;
 use crate::rpc::{Rpc, RpcResult, Service};
-use crate::tables::keys::DELETION_DATE_KEY;
-use crate::{NodeContext, Repositories};
-
-/// Exists while the local root is that of a retained repository.
-#[derive(Serialize, Deserialize)]
-struct LocalDeletion {
-    /// Tells the deletions of one repository apart.
-    undelete_count: u64,
-    applied_at: SystemTime,
-}
-
-#[cfg(test)]
-refquorum_golden::register_type!("local-deletion", LocalDeletion);
-
-fn read_local_deletion(storage: &Storage, repository: &RepositoryId) -> io::Result<Option<LocalDeletion>> {
-    storage.get_state(repository, DELETION_DATE_KEY)?.map(|bytes| decode_value(&bytes)).transpose()
-}
-
-/// Returns when the retention of `repository` ends by this node's clock, or `None` if it is not retained.
-pub(super) fn read_expiry_time(
-    context: &NodeContext,
-    repository: &RepositoryId,
-) -> io::Result<Option<SystemTime>> {
-    let deletion = read_local_deletion(&context.storage, repository)?;
-    Ok(deletion.map(|deletion| deletion.applied_at + context.config.retention))
-}
-
-pub(super) fn record_deletion(batch: &mut StateBatch, undelete_count: u64, applied_at: SystemTime) {
-    batch.put_key(DELETION_DATE_KEY, &encode_value(&LocalDeletion { undelete_count, applied_at }));
-}
+use crate::tables::deletion::version_6::read_local_deletion;
 
 /// Asks whether `retention` has elapsed since the receiver applied a deletion.
 #[derive(Clone, Serialize, Deserialize)]

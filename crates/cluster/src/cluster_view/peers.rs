@@ -1,0 +1,107 @@
+//! The latest reports, marks and addresses of the peers.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use parking_lot::{Mutex, RwLock};
+use refquorum_membership::{Mark, PeerObserver, Report, ReportClass, RunPosition};
+use refquorum_storage::Storage;
+use refquorum_types::{ClusterVersion, NodeId};
+use tokio::time::Instant;
+
+use super::Membership;
+use crate::context::{NodeContext, read_metadata};
+
+pub(crate) const PEER_MARKS_KEY: &[u8] = b"peer_marks";
+/// How long a foreign peer is counted after its last heartbeat or offer.
+const FOREIGN_PEER_LIFETIME: Duration = Duration::from_secs(10);
+
+pub(crate) struct Peers {
+    pub(crate) reports: RwLock<HashMap<NodeId, (Report, ReportClass)>>,
+    pub(crate) marks: Mutex<BTreeMap<NodeId, Mark>>,
+    /// Its lock also orders the updates of the transport's peer list.
+    pub(crate) address_overrides: Mutex<BTreeMap<NodeId, AddressOverride>>,
+    /// Keeps the lookup of a `ReportClass` off the path of frames.
+    pub(crate) has_seen_foreign_peer: AtomicBool,
+    /// The time of the last contact with each foreign peer, which need not be in the map.
+    foreign_contact_times: Mutex<BTreeMap<NodeId, Instant>>,
+}
+
+impl Peers {
+    pub fn load_stored(storage: &Storage) -> io::Result<Self> {
+        Ok(Self {
+            reports: RwLock::default(),
+            marks: Mutex::new(read_metadata(storage, PEER_MARKS_KEY)?.unwrap_or_default()),
+            address_overrides: Mutex::default(),
+            has_seen_foreign_peer: AtomicBool::new(false),
+            foreign_contact_times: Mutex::default(),
+        })
+    }
+
+    /// Returns whether `node` is a peer in this cluster whose latest report satisfies `predicate`.
+    pub fn test_report(&self, node: NodeId, predicate: impl FnOnce(&Report) -> bool) -> bool {
+        let reports = self.reports.read();
+        reports
+            .get(&node)
+            .is_some_and(|(report, class)| *class != ReportClass::ForeignCluster && predicate(report))
+    }
+
+    pub fn get_supported_version(&self, node: NodeId) -> Option<ClusterVersion> {
+        self.reports.read().get(&node).map(|(report, _)| report.supported_version)
+    }
+
+    fn get_report_class(&self, node: NodeId) -> Option<ReportClass> {
+        self.reports.read().get(&node).map(|(_, class)| *class)
+    }
+}
+
+/// The address in a peer's latest heartbeat. It applies until the map has another address for the peer.
+#[derive(PartialEq, Eq)]
+pub(crate) struct AddressOverride {
+    pub(crate) map_address: String,
+    pub(crate) advertised_address: String,
+}
+
+impl Membership {
+    pub fn is_foreign_peer(&self, node: NodeId) -> bool {
+        self.peers.has_seen_foreign_peer.load(Ordering::Relaxed)
+            && self.peers.get_report_class(node) == Some(ReportClass::ForeignCluster)
+    }
+
+    pub(crate) fn record_foreign_peer(&self, peer: NodeId) {
+        let previous_time = self.peers.foreign_contact_times.lock().insert(peer, Instant::now());
+        if previous_time.is_none_or(|time| time.elapsed() >= FOREIGN_PEER_LIFETIME) {
+            tracing::error!(
+                %peer,
+                "refusing a peer that belongs to another cluster or to an independent recovery of group 0; compare \
+                 `refquorum cluster status` on both nodes before erasing either"
+            );
+        }
+    }
+
+    pub fn count_foreign_peers(&self) -> usize {
+        let contact_times = self.peers.foreign_contact_times.lock();
+        contact_times.values().filter(|time| time.elapsed() < FOREIGN_PEER_LIFETIME).count()
+    }
+
+    /// Raises the mark of `peer` that heartbeats have delivered.
+    pub fn raise_peer_mark(&self, peer: NodeId, position: RunPosition) {
+        self.peers.marks.lock().entry(peer).and_modify(|mark| mark.raise_position(position));
+    }
+
+    pub fn build_report(&self, receiver: NodeId) -> Report {
+        let view = self.view.load();
+        let is_checked = self.peers.get_report_class(receiver) == Some(ReportClass::Consistent);
+        let own_mark = is_checked.then(|| self.marks.get_mark(view.state.identity.storage_id));
+        view.build_report(receiver, own_mark, self.peers.marks.lock().get(&receiver).copied())
+    }
+}
+
+impl PeerObserver for NodeContext {
+    fn test_peer(&self, node: NodeId, predicate: impl FnOnce(&Report) -> bool) -> bool {
+        self.is_node_responsive(node) && self.membership.peers.test_report(node, predicate)
+    }
+}

@@ -1,0 +1,26 @@
+//! This node's copy of the list of revoked tokens.
+
+use refquorum_types::NodeId;
+
+use super::Membership;
+use crate::NodeContext;
+
+impl Membership {
+    /// Returns the version of the list that this node has durably adopted.
+    pub fn get_revocation_version(&self) -> u64 {
+        self.view.load().state.revocations.version
+    }
+
+    /// Asks `peer` for its list, and returns once this node has adopted `version`.
+    pub async fn wait_for_revocations(&self, peer: NodeId, version: u64) {
+        self.newer_peer.send_replace(Some(peer));
+        self.view_changes.subscribe().wait_for(|()| self.get_revocation_version() >= version).await.ok();
+    }
+}
+
+impl NodeContext {
+    /// Uses this node's list, which is current after a read.
+    pub fn is_token_revoked(&self, id: u128, expires_at: u64) -> bool {
+        self.membership.view.load().state.revocations.contains_token(id, expires_at)
+    }
+}

@@ -1,0 +1,214 @@
+//! The history as a derived table.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use refquorum_replication::{Record, Register, ReplacedValue, ReplacementCause, SeatCopy};
+use refquorum_storage::{StateBatch, Storage};
+use refquorum_types::{RefName, RepositoryKey, iterate_ancestors};
+
+use super::entries::{
+    HistoryEntry, build_end_key, build_key, build_key_prefix, decode_entry, decode_name, encode_entry,
+    find_retained_entry, scan_entries,
+};
+use super::has_history;
+use crate::NodeContext;
+use crate::retention::{Observation, RunningTime};
+use crate::tables::keys::HISTORY_PREFIX;
+use crate::tables::registers::catalog::{ROOT_NAME, is_deletion_marker};
+use crate::tables::registers::horizon::{HORIZON_NAME, Horizon};
+use crate::tables::registers::version_horizon::{Purges, VERSION_HORIZON_NAME};
+use crate::tables::{
+    DerivedTable, ReplicaView, Row, RowPage, RowRange, RowSummary, Snapshots, Step, find_newest_register,
+    find_register,
+};
+
+pub(crate) struct HistoryTable;
+
+/// Follows [`refquorum_replication::Registers::get_version`]. No register is older than its ancestors.
+fn get_version(copy: &SeatCopy, name: &RefName) -> u64 {
+    let names = iterate_ancestors(name.as_str()).chain([name.as_str()]);
+    names.filter_map(|name| Some(find_register(copy, name)?.version)).max().unwrap_or(0)
+}
+
+/// Returns whether the repository has a history after the import. A source may be a backup from before its purge.
+fn keeps_history(snapshots: Snapshots<'_>, context: &NodeContext) -> bool {
+    let root = find_newest_register(snapshots, ROOT_NAME.as_str());
+    matches!(snapshots.0.get_id().key, RepositoryKey::Git { .. })
+        && !context.config.retention.is_zero()
+        && !root.is_some_and(|root| is_deletion_marker(&ROOT_NAME, root.value.as_ref()))
+}
+
+/// A replica that applies the creation of a ref records the version before that of the transaction, and one that has
+/// only voted for it records the earlier version of its directory. `expected` has no entry with its own key.
+fn observe_creation(
+    replica: &ReplicaView<'_>,
+    name: &RefName,
+    expected: &HistoryEntry,
+) -> io::Result<Observation> {
+    let ReplicaView { storage, repository, purges, now, .. } = *replica;
+    if expected.new_oid.is_none()
+        && let Some(entry) = find_retained_entry(storage, repository, purges, name, expected, u64::MAX)?
+    {
+        return Ok(Observation::Age(entry.observed_at.compute_age(now)));
+    }
+    let may_be_equal = |entry: &HistoryEntry| {
+        entry.oid.is_none() && entry.new_oid.is_none() && !purges.is_purged(name, entry)
+    };
+    let earlier_entries = scan_entries(storage, repository, name, expected.version, 1)?;
+    Ok(if earlier_entries.iter().any(may_be_equal) { Observation::Unknown } else { Observation::Absent })
+}
+
+impl DerivedTable for HistoryTable {
+    fn get_prefix(&self) -> &'static [u8] {
+        HISTORY_PREFIX
+    }
+
+    fn record_step(&self, batch: &mut StateBatch, step: &Step<'_>) {
+        let (context, retention, mut has_new_horizon) = (step.context, step.context.config.retention, false);
+        for record in step.records {
+            match record {
+                Record::Register { name, .. }
+                    if matches!(name.as_str(), HORIZON_NAME | VERSION_HORIZON_NAME) =>
+                {
+                    has_new_horizon |= name.as_str() == HORIZON_NAME;
+                    batch.schedule_collection(context.get_system_time());
+                }
+                Record::Replaced(ReplacedValue { name, version, oid, cause }) if has_history(name) => {
+                    let needs_entry = match cause {
+                        ReplacementCause::Missed => false,
+                        // A value that is merged together with a purge may be one that the purge has removed.
+                        ReplacementCause::Resolved => !has_new_horizon,
+                        ReplacementCause::Applied { .. } | ReplacementCause::Voted { .. } => true,
+                    };
+                    if needs_entry && !retention.is_zero() {
+                        let entry = HistoryEntry::new(*version, *oid, *cause, step.get_date());
+                        let mut entry = entry.apply_context(context);
+                        if *cause == ReplacementCause::Resolved {
+                            entry.purge_count = step.purge_count;
+                        }
+                        batch.put_key(
+                            &build_key(name, *version),
+                            &encode_entry(&entry, context.get_running_time()),
+                        );
+                    }
+                    if oid.is_some() {
+                        batch.schedule_collection(context.get_system_time() + retention);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn summarize_row(&self, (key, value): &Row) -> io::Result<RowSummary> {
+        let entry = decode_entry(key, value)?;
+        Ok(RowSummary { observed_at: entry.observed_at, oid: entry.oid, had_majority: entry.had_majority() })
+    }
+
+    fn put_row(
+        &self,
+        batch: &mut StateBatch,
+        (key, value): &Row,
+        observed_at: RunningTime,
+        context: &NodeContext,
+    ) -> io::Result<()> {
+        let entry = decode_entry(key, value)?;
+        batch.put_key(key, &encode_entry(&entry, observed_at));
+        batch.schedule_collection(match context.uses_running_time() {
+            true => context.compute_expiry_time(observed_at),
+            false => context.compute_due_time_from_date(entry.time),
+        });
+        Ok(())
+    }
+
+    fn observe_row(&self, replica: &ReplicaView<'_>, (key, value): &Row) -> io::Result<Observation> {
+        let (name, expected) = (decode_name(key)?, decode_entry(key, value)?);
+        let stored = replica.storage.get_state(replica.repository, key)?;
+        let entry = stored.map(|value| decode_entry(key, &value)).transpose()?;
+        match entry.filter(|entry| !replica.purges.is_purged(&name, entry)) {
+            // After a recovery, a ref can repeat a version with another value.
+            Some(entry) if entry.oid == expected.oid || entry.next_oid.is_some() => {
+                Ok(Observation::Age(entry.observed_at.compute_age(replica.now)))
+            }
+            _ if replica.registers.get_version(name.as_str()) <= expected.version => Ok(Observation::Unknown),
+            _ if expected.oid.is_none() => observe_creation(replica, &name, &expected),
+            _ => Ok(Observation::Absent),
+        }
+    }
+
+    fn list_ranges(
+        &self,
+        snapshots: Snapshots<'_>,
+        is_incremental: bool,
+        context: &NodeContext,
+    ) -> Vec<RowRange> {
+        let (handle, copies) = snapshots;
+        let local = handle.get_registers();
+        let build_range =
+            |prefix, min_version| RowRange { min_version, ..RowRange::from_prefix(handle.get_id(), prefix) };
+        if !keeps_history(snapshots, context) {
+            return Vec::new();
+        } else if !is_incremental || local.is_empty() {
+            return vec![build_range(HISTORY_PREFIX.to_vec(), 0)];
+        }
+        let registers = copies.iter().flat_map(|copy| &copy.registers);
+        let newer = registers.filter(|(name, register)| register.version > local.get_version(name.as_str()));
+        let names: BTreeMap<&str, &RefName> = newer.map(|(name, _)| (name.as_str(), name)).collect();
+        let mut ranges = Vec::new();
+        for (text, name) in &names {
+            if !iterate_ancestors(text).any(|ancestor| names.contains_key(ancestor)) {
+                // A write of the name has dropped the tombstones in its directory, which name refs with entries.
+                let prefixes = [build_key_prefix(name), [HISTORY_PREFIX, text.as_bytes(), b"/"].concat()];
+                ranges.extend(prefixes.map(|prefix| build_range(prefix, local.get_version(text))));
+            }
+        }
+        ranges
+    }
+
+    fn list_voted_rows(&self, copy: &SeatCopy, snapshots: Snapshots<'_>, context: &NodeContext) -> Vec<Row> {
+        if copy.votes.is_empty() || !keeps_history(snapshots, context) {
+            return Vec::new();
+        }
+        let (local, copies) = (snapshots.0.get_registers(), snapshots.1);
+        let date = Horizon::from_snapshots(snapshots).limit_date(context.estimate_cluster_time());
+        let writes = copy.votes.iter().flat_map(|vote| {
+            vote.transaction
+                .writes
+                .iter()
+                .map(move |write| (&write.name, ReplacementCause::from_vote(vote, write)))
+        });
+        let rows = writes.filter(|(name, _)| has_history(name)).filter_map(|(name, cause)| {
+            let version = get_version(copy, name);
+            let is_replaced = local.get_version(name.as_str()) > version
+                || copies.iter().any(|other| get_version(other, name) > version);
+            let oid = find_register(copy, name.as_str()).and_then(Register::get_oid);
+            let entry = HistoryEntry::new(version, oid, cause, date).apply_context(context);
+            is_replaced.then(|| (build_key(name, version), encode_entry(&entry, context.get_running_time())))
+        });
+        rows.collect()
+    }
+
+    /// Skips the entries of each ref that precede `range.min_version`.
+    fn scan_rows(&self, storage: &Storage, range: RowRange, budget: &mut usize) -> io::Result<RowPage> {
+        let min_version = range.min_version;
+        range.scan_rows(storage, budget, |(key, value)| {
+            Ok((decode_entry(key, value)?.version < min_version).then(|| build_end_key(key)))
+        })
+    }
+
+    fn prefers_copied_row(
+        &self,
+        (key, value): &Row,
+        local: Option<&Row>,
+        purges: &Purges,
+    ) -> io::Result<bool> {
+        let (name, entry) = (decode_name(key)?, decode_entry(key, value)?);
+        let is_preferred = |local: HistoryEntry| {
+            (purges.is_purged(&name, &local) || entry.get_priority() > local.get_priority())
+                && !entry.contradicts_entry(&local)
+        };
+        let local = local.map(|(key, value)| decode_entry(key, value)).transpose()?;
+        Ok(!purges.is_purged(&name, &entry) && local.is_none_or(is_preferred))
+    }
+}

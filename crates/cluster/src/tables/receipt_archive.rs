@@ -1,0 +1,192 @@
+//! Keeps on disk, until they expire, the receipts that the register of their ref has evicted.
+//!
+//! A replica that stores a full register also archives its oldest receipt. The transaction that evicts that receipt
+//! has the votes of three replicas that have stored this register, so every majority has the receipt.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use refquorum_replication::{Record, Register};
+use refquorum_storage::StateBatch;
+use refquorum_types::{RefName, RepositoryId};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::keys::{RECEIPT_ENTRY_PREFIX as ENTRY_PREFIX, RECEIPT_INDEX_PREFIX as INDEX_PREFIX};
+use super::registers::receipts::find_next_eviction;
+use super::{DerivedTable, ReplicaView, Row, RowRange, RowSummary, Snapshots, Step};
+use crate::encoding::{decode_value, encode_value};
+use crate::retention::{Observation, RunningTime};
+use crate::{NodeContext, Receipt, RequestDigest};
+
+/// Identifies one value of a register of receipts.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ArchivePosition {
+    pub register_hash: u128,
+    pub version: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ArchiveEntry {
+    pub position: ArchivePosition,
+    pub receipt: Receipt,
+    #[serde(with = "refquorum_types::added_field")]
+    observed_at: RunningTime,
+}
+
+impl ArchivePosition {
+    fn build_prefix(self) -> Vec<u8> {
+        [ENTRY_PREFIX, &self.register_hash.to_be_bytes()].concat()
+    }
+
+    pub fn build_key(self) -> Vec<u8> {
+        [&self.build_prefix()[..], &self.version.to_be_bytes()].concat()
+    }
+
+    /// Returns the range of the entries of the same register with later versions.
+    pub fn build_range(self, repository: &RepositoryId) -> RowRange {
+        let range = RowRange::from_prefix(repository, self.build_prefix());
+        RowRange { start_after: Some(self.build_key()), min_version: self.version, ..range }
+    }
+}
+
+pub(crate) fn build_index_prefix(digest: RequestDigest) -> Vec<u8> {
+    [INDEX_PREFIX, &encode_value(&digest)].concat()
+}
+
+impl ArchiveEntry {
+    /// Returns `None` unless `register` is a full register of receipts.
+    fn from_register(name: &RefName, register: &Register) -> Option<Self> {
+        let receipt = find_next_eviction(name, register.value.as_ref())?;
+        let register_hash = xxh3_128(name.as_str().as_bytes());
+        let position = ArchivePosition { register_hash, version: register.version };
+        Some(Self { position, receipt, observed_at: RunningTime::default() })
+    }
+
+    /// The index key has the version, because a request can commit again after its receipt has expired.
+    fn build_keys(&self) -> [Vec<u8>; 2] {
+        let index_key = [&build_index_prefix(self.receipt.digest)[..], &self.position.version.to_be_bytes()];
+        [self.position.build_key(), index_key.concat()]
+    }
+
+    /// Schedules no collection for the expiry: the first collection after it removes the entry.
+    fn add_to_batch(mut self, batch: &mut StateBatch, observed_at: RunningTime) {
+        self.observed_at = observed_at;
+        let value = encode_value(&self);
+        self.build_keys().iter().for_each(|key| batch.put_key(key, &value));
+    }
+}
+
+pub(crate) struct ReceiptTable;
+
+impl DerivedTable for ReceiptTable {
+    fn get_prefix(&self) -> &'static [u8] {
+        ENTRY_PREFIX
+    }
+
+    fn record_step(&self, batch: &mut StateBatch, step: &Step<'_>) {
+        for record in step.records {
+            if let Record::Register { name, new: Some(new), .. } = record
+                && let Some(entry) = ArchiveEntry::from_register(name, &new.register)
+            {
+                entry.add_to_batch(batch, step.context.get_running_time());
+            }
+        }
+    }
+
+    fn summarize_row(&self, (_, value): &Row) -> io::Result<RowSummary> {
+        let ArchiveEntry { observed_at, .. } = decode_value(value)?;
+        // Three replicas are only certain to have the entry once its receipt is evicted.
+        Ok(RowSummary { observed_at, oid: None, had_majority: false })
+    }
+
+    fn put_row(
+        &self,
+        batch: &mut StateBatch,
+        (_, value): &Row,
+        observed_at: RunningTime,
+        _: &NodeContext,
+    ) -> io::Result<()> {
+        decode_value(value).map(|entry: ArchiveEntry| entry.add_to_batch(batch, observed_at))
+    }
+
+    fn delete_row(&self, batch: &mut StateBatch, (_, value): &Row) -> io::Result<()> {
+        decode_value(value)
+            .map(|entry: ArchiveEntry| entry.build_keys().iter().for_each(|key| batch.delete_key(key)))
+    }
+
+    fn observe_row(&self, replica: &ReplicaView<'_>, (key, _): &Row) -> io::Result<Observation> {
+        let Some(value) = replica.storage.get_state(replica.repository, key)? else {
+            return Ok(Observation::Absent);
+        };
+        Ok(Observation::Age(decode_value::<ArchiveEntry>(&value)?.observed_at.compute_age(replica.now)))
+    }
+
+    /// A register that is not full in any snapshot has evicted only receipts that have expired.
+    fn list_ranges(
+        &self,
+        (handle, copies): Snapshots<'_>,
+        is_incremental: bool,
+        _: &NodeContext,
+    ) -> Vec<RowRange> {
+        let local = handle.get_registers();
+        let positions = copies.iter().flat_map(|copy| &copy.registers).filter_map(|(name, register)| {
+            let version = if is_incremental { local.get_version(name.as_str()) } else { 0 };
+            let entry =
+                (register.version > version).then(|| ArchiveEntry::from_register(name, register))??;
+            Some((name, ArchivePosition { version, ..entry.position }))
+        });
+        positions
+            .collect::<BTreeMap<_, _>>()
+            .into_values()
+            .map(|position| position.build_range(handle.get_id()))
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, SystemTime};
+
+    use refquorum_types::ObjectFormat;
+
+    use super::*;
+    use crate::repository::Repositories;
+    use crate::retention::tests::{build_start_time, wait_for_all_voters};
+    use crate::tables::registers::receipts::RECEIPT_RETENTION;
+    use crate::test_node::TestNode;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn prunes_only_expired_receipts_unless_the_repository_is_deleted() {
+        let nodes = TestNode::start_cluster().await;
+        let replicas = TestNode::create_repository(&nodes).await;
+        wait_for_all_voters(&replicas).await;
+        let repository = replicas[0].get_id().clone();
+        let (oid, now) = (ObjectFormat::Sha1.to_hash_kind().null(), SystemTime::now());
+        for (index, node) in (0..).zip(&nodes) {
+            let (context, mut batch) = (&node.cluster.context, StateBatch::new());
+            // The version is the number of replicas that have observed the retention. All dates precede it.
+            for version in [0, 2, 3] {
+                let (digest, time) = (RequestDigest::from_bytes(b""), now - 2 * RECEIPT_RETENTION);
+                let receipt = Receipt { digest, oid, tree: oid, time, max_parent_time: None };
+                let position = ArchivePosition { register_hash: 0, version };
+                let observed_at = build_start_time(
+                    context,
+                    if index < version { RECEIPT_RETENTION } else { Duration::ZERO },
+                );
+                ArchiveEntry { position, receipt, observed_at }.add_to_batch(&mut batch, observed_at);
+            }
+            context.storage.wait_until_indexed(context.storage.append_batch(&repository, batch)).await;
+        }
+        let Repositories { context, collector, .. } = &*nodes[0].cluster.repositories;
+        for (is_deleted, expected) in [(false, &[0, 2, 0, 2][..]), (true, &[])] {
+            collector.prune_receipt_archive(&repository, is_deleted).await.unwrap();
+            let page = context.storage.scan_state(&repository, b"k", None, usize::MAX).unwrap();
+            let entries = page.iter().map(|(_, value)| decode_value::<ArchiveEntry>(value).unwrap());
+            assert_eq!(entries.map(|entry| entry.position.version).collect::<Vec<_>>(), expected);
+        }
+        let collections =
+            context.storage.list_due_collections(now + 2 * RECEIPT_RETENTION, None, 10).unwrap();
+        assert!(collections.iter().all(|collection| collection.repository != repository));
+    }
+}

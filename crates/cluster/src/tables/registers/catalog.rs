@@ -1,0 +1,218 @@
+//! The values of the catalog's two kinds of registers.
+
+use std::io;
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use refquorum_replication::Value;
+use refquorum_storage::Storage;
+use refquorum_types::{RefName, RepositoryId, RepositoryKey, RepositoryName, TransferState};
+use serde::{Deserialize, Serialize};
+
+use super::records::read_stored_value;
+use crate::encoding::decode_value;
+
+pub(crate) static ROOT_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from_trusted("refs"));
+pub(crate) static ENTRY_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from_trusted("entry"));
+
+/// The settings that can change after the creation of a repository. They are part of its root.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MutableSettings {
+    /// The limit of the repository's `stored_bytes`.
+    pub max_stored_size: Option<u64>,
+    /// Overrides the default branch of the creation, which is in the catalog entry.
+    #[serde(with = "refquorum_types::added_field")]
+    pub default_branch: Option<RefName>,
+    #[serde(with = "refquorum_types::added_field")]
+    pub transfer_state: Option<TransferState>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CatalogEntry {
+    pub name: RepositoryName,
+    pub repository: RepositoryId,
+    pub default_branch: RefName,
+    /// Unique to one attempt to rename the repository to `name`. `None` for the name of its creation.
+    pub(crate) rename_nonce: Option<u64>,
+    /// The repository that was last deleted under `name` before this one got the name.
+    #[serde(with = "refquorum_types::added_field")]
+    pub(crate) predecessor: Option<RepositoryId>,
+    #[serde(with = "refquorum_types::added_field")]
+    pub(crate) undelete_count: u64,
+    /// Unique to one attempt to undelete the repository, so that no entry is ever written twice.
+    #[serde(with = "refquorum_types::added_field")]
+    pub(crate) undelete_nonce: u64,
+    /// Omits the renames under disk formats 2 and 3.
+    #[serde(with = "refquorum_types::added_field")]
+    pub(crate) rename_count: u32,
+    /// False if version 0.1.0, whose validation had fewer rules, may have created the repository.
+    #[serde(with = "refquorum_types::added_field")]
+    pub has_only_valid_objects: bool,
+    /// Applies until the root has a record, because a creation writes only the entry.
+    #[serde(with = "refquorum_types::added_field")]
+    pub(crate) initial_transfer_state: Option<TransferState>,
+}
+
+#[cfg(test)]
+refquorum_golden::register_type!("catalog-entry", CatalogEntry);
+
+/// The value of the root register. It is absent until the first rename, deletion or change of the settings.
+/// Each `nonce` makes a value unique, so that a rewrite fails the renames and undeletions in progress.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Root {
+    /// Version 0.1.0 renamed the repository.
+    Named {
+        name: RepositoryName,
+        nonce: u64,
+    },
+    /// Like an absent root.
+    Unchanged {
+        nonce: u64,
+    },
+    /// The final value: the repository has no refs and no history.
+    Deleted,
+    Recorded {
+        record: Box<RootRecord>,
+        nonce: u64,
+    },
+}
+
+#[cfg(test)]
+refquorum_golden::register_type!("root", Root);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct RootRecord {
+    /// The entry that is valid, or that was valid until the deletion.
+    pub entry: CatalogEntry,
+    pub state: RepositoryState,
+    pub settings: MutableSettings,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum RepositoryState {
+    Live,
+    /// Deleted, but with its refs, history and objects.
+    Retained,
+    /// Like [`Root::Deleted`], except that some node may not have erased the bytes yet.
+    Purged,
+}
+
+impl Root {
+    pub const ABSENT: Self = Self::Unchanged { nonce: 0 };
+
+    pub fn decode_bytes(bytes: Option<&Bytes>) -> io::Result<Self> {
+        bytes.map_or(Ok(Self::ABSENT), |bytes| decode_value(bytes))
+    }
+
+    pub fn decode_register(value: Option<&Value>) -> io::Result<Self> {
+        Self::decode_bytes(value.and_then(Value::get_data))
+    }
+
+    pub fn get_record(&self) -> Option<&RootRecord> {
+        match self {
+            Self::Recorded { record, .. } => Some(record),
+            Self::Named { .. } | Self::Unchanged { .. } | Self::Deleted => None,
+        }
+    }
+
+    pub fn get_retained_record(&self) -> Option<&RootRecord> {
+        self.get_record().filter(|record| record.state == RepositoryState::Retained)
+    }
+
+    pub fn is_permanently_deleted(&self) -> bool {
+        matches!(self, Self::Deleted)
+            || self.get_record().is_some_and(|record| record.state == RepositoryState::Purged)
+    }
+
+    pub fn get_settings(&self, entry: &CatalogEntry) -> MutableSettings {
+        match self.get_record() {
+            Some(record) => record.settings.clone(),
+            None => MutableSettings { transfer_state: entry.initial_transfer_state, ..Default::default() },
+        }
+    }
+
+    /// Every change of the settings draws a new random nonce.
+    pub fn get_nonce(&self) -> u64 {
+        match self {
+            Self::Named { nonce, .. } | Self::Unchanged { nonce } | Self::Recorded { nonce, .. } => *nonce,
+            Self::Deleted => 0,
+        }
+    }
+
+    pub fn validates_entry(&self, entry: &CatalogEntry) -> bool {
+        match self {
+            Self::Unchanged { .. } => entry.rename_nonce.is_none() && entry.undelete_count == 0,
+            Self::Named { name, .. } => *name == entry.name && entry.undelete_count == 0,
+            Self::Recorded { record, .. } => {
+                record.state == RepositoryState::Live && record.entry.is_equivalent(entry)
+            }
+            Self::Deleted => false,
+        }
+    }
+}
+
+/// Returns whether a register is the root of a repository that has been purged or has expired.
+pub(crate) fn is_deletion_marker(name: &RefName, value: Option<&Value>) -> bool {
+    *name == *ROOT_NAME && Root::decode_register(value).is_ok_and(|root| root.is_permanently_deleted())
+}
+
+/// Returns the default branch in the value of a root, which has one only if it was changed after the creation.
+pub(crate) fn find_changed_default_branch(root: Option<&Value>) -> Option<RefName> {
+    Root::decode_register(root).ok()?.get_record()?.settings.default_branch.clone()
+}
+
+/// Returns the name of a repository by this node's stored state, which may be outdated. It may scan a whole group.
+pub(crate) fn find_stored_name(
+    storage: &Storage,
+    repository: &RepositoryId,
+) -> io::Result<Option<RepositoryName>> {
+    if let RepositoryKey::CatalogEntry(name) = &repository.key {
+        return Ok(Some(name.clone()));
+    }
+    let root = read_stored_value(storage, repository, &ROOT_NAME)?;
+    match Root::decode_register(root.as_ref())? {
+        Root::Named { name, .. } => return Ok(Some(name)),
+        Root::Recorded { record, .. } => return Ok(Some(record.entry.name)),
+        Root::Unchanged { .. } | Root::Deleted => {}
+    }
+    for name in storage.list_catalog_names(repository.group, "", None, usize::MAX)? {
+        let catalog_id =
+            RepositoryId { group: repository.group, key: RepositoryKey::CatalogEntry(name.clone()) };
+        if let Some(Value::Data(bytes)) = read_stored_value(storage, &catalog_id, &ENTRY_NAME)?
+            && decode_value::<CatalogEntry>(&bytes)?.repository == *repository
+        {
+            return Ok(Some(name));
+        }
+    }
+    Ok(None)
+}
+
+impl CatalogEntry {
+    /// Returns the settings in `root`, if that validates the entry.
+    pub fn find_settings(&self, root: Option<&Bytes>) -> Option<MutableSettings> {
+        match Root::decode_bytes(root).ok().filter(|root| root.validates_entry(self))? {
+            Root::Recorded { record, .. } => Some(record.settings),
+            _ => Some(MutableSettings::default()),
+        }
+    }
+
+    /// Returns whether no rename lies between two entries of one repository.
+    pub(crate) fn has_same_naming(&self, other: &Self) -> bool {
+        self.rename_nonce == other.rename_nonce && self.name == other.name
+    }
+
+    /// Concurrent undeletions write equivalent entries.
+    pub(crate) fn is_equivalent(&self, other: &Self) -> bool {
+        self.has_same_naming(other) && self.undelete_count == other.undelete_count
+    }
+
+    /// Returns the key of the repository, with a serial that each undeletion and rename changes.
+    pub(crate) fn get_token_key(&self) -> RepositoryKey {
+        let mut key = self.repository.key.clone();
+        if let RepositoryKey::Git { serial, .. } = &mut key {
+            let masks = self.undelete_count.to_le_bytes().into_iter().chain(self.rename_count.to_le_bytes());
+            serial.iter_mut().zip(masks).for_each(|(byte, mask)| *byte ^= mask);
+        }
+        key
+    }
+}

@@ -1,0 +1,72 @@
+//! The values of the registers of receipts.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use refquorum_git::{ObjectKind, hash_object};
+use refquorum_replication::Value;
+use refquorum_types::{ObjectFormat, ObjectId, RefName};
+use serde::{Deserialize, Serialize};
+
+use crate::Result;
+use crate::encoding::decode_value;
+
+/// No ref is in this directory, because a component of a ref name cannot start with a period.
+pub(crate) const RECEIPT_PREFIX: &str = "refs/.receipts/";
+pub(crate) const MAX_RECEIPTS_PER_REF: usize = 32;
+pub(crate) const RECEIPT_RETENTION: Duration = Duration::from_hours(24);
+
+/// Identifies a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestDigest(pub(crate) [u8; 16]);
+
+impl RequestDigest {
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        let oid = hash_object(ObjectFormat::Sha256, ObjectKind::Blob, bytes).expect("SHA-256 cannot fail");
+        Self(*oid.as_bytes().first_chunk().expect("a SHA-256 digest has 32 bytes"))
+    }
+}
+
+/// Records that a request has moved a ref to the commit `oid`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub digest: RequestDigest,
+    pub oid: ObjectId,
+    pub tree: ObjectId,
+    pub time: SystemTime,
+    /// The latest committer time of the parents of this request and of all earlier ones to the ref, in Unix seconds.
+    /// Duplicates have one parent, so a request with a later parent is a duplicate of none of them.
+    #[serde(with = "refquorum_types::added_field")]
+    pub(crate) max_parent_time: Option<i64>,
+}
+
+impl Receipt {
+    /// Versions up to 0.4.0 did not store the field. The expiry stands in for it, because no later time is in the past
+    /// while the receipt is valid.
+    pub(crate) fn get_max_parent_time(&self) -> i64 {
+        self.max_parent_time.unwrap_or_else(|| convert_to_unix_seconds(self.time + RECEIPT_RETENTION))
+    }
+
+    /// Returns false only if a request at `now` is no duplicate of this one, or of an earlier one that has not expired.
+    pub(crate) fn may_cover_request(&self, parent_time: i64, now: SystemTime) -> bool {
+        parent_time <= self.get_max_parent_time() || parent_time > convert_to_unix_seconds(now)
+    }
+
+    pub(crate) fn is_expired(&self, now: SystemTime) -> bool {
+        self.time + RECEIPT_RETENTION <= now
+    }
+}
+
+fn convert_to_unix_seconds(time: SystemTime) -> i64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs().cast_signed()
+}
+
+/// Returns the receipts in a register, newest first.
+pub(crate) fn decode_receipts(value: Option<&Value>) -> Result<Vec<Receipt>> {
+    Ok(value.and_then(Value::get_data).map(|data| decode_value(data)).transpose()?.unwrap_or_default())
+}
+
+/// Returns the oldest receipt, if `value` is that of a full register of receipts.
+pub(crate) fn find_next_eviction(name: &RefName, value: Option<&Value>) -> Option<Receipt> {
+    let receipts = name.as_str().starts_with(RECEIPT_PREFIX).then(|| decode_receipts(value).ok())??;
+    receipts.get(MAX_RECEIPTS_PER_REF - 1).copied()
+}
