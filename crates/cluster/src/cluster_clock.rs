@@ -23,6 +23,7 @@ use self::fresh_clocks::FreshClocks;
 use self::settled_time::{SETTLED_TIME_KEY, SettledState};
 pub use self::token_expiry::ExpiryRule;
 use crate::context::read_metadata;
+use crate::job::{Job, JobResult, JobSpec, NextStep};
 use crate::rpc::{Router, Rpc, RpcResult, Service};
 use crate::{NodeContext, Result};
 
@@ -33,6 +34,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const MEASUREMENT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A larger jump of the local clock may be a suspension, which the peers do not reveal if they were suspended too.
 const MAX_IGNORED_JUMP: Duration = Duration::from_secs(1);
+const CLOCK_MEASUREMENT_JOB: JobSpec = JobSpec::new("clock_measurement");
 
 #[derive(Default)]
 pub(crate) struct ClusterClock {
@@ -343,14 +345,17 @@ impl NodeContext {
         }
     }
 
-    pub(crate) async fn run_clock_measurements(self: Arc<Self>) {
-        self.spawn_task(self.clone().run_clock_queries());
-        loop {
-            let nodes = self.select_responsive_clocks();
-            let interval = if self.measure_clocks().await { MEASUREMENT_INTERVAL } else { RETRY_INTERVAL };
-            tokio::time::timeout(interval, self.wait_for_clock_change(nodes)).await.ok();
-        }
+    async fn refresh_cluster_time(self: &Arc<Self>, _: &mut Job) -> JobResult {
+        let nodes = self.select_responsive_clocks();
+        let interval = if self.measure_clocks().await { MEASUREMENT_INTERVAL } else { RETRY_INTERVAL };
+        tokio::time::timeout(interval, self.wait_for_clock_change(nodes)).await.ok();
+        Ok(NextStep::Immediately)
     }
+}
+
+pub(crate) fn start_jobs(context: &Arc<NodeContext>) {
+    context.spawn_job(CLOCK_MEASUREMENT_JOB, context, NodeContext::refresh_cluster_time);
+    context.spawn_job(fresh_clocks::CLOCK_QUERY_JOB, context, NodeContext::start_requested_query);
 }
 
 #[cfg(test)]

@@ -29,6 +29,7 @@ use crate::cluster_view::relays::PeerConnectivity;
 use crate::disk_stall::LogProgress;
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::{BlockingPool, Environment, Executor, PeerNetwork, TaskHandle};
+use crate::job::{JobRegistry, JobSpec, JobStep};
 use crate::retention::RunningClock;
 use crate::{Error, Result, StartError};
 
@@ -76,6 +77,7 @@ pub struct NodeContext {
     pub(crate) key_fingerprints: ArcSwap<Vec<KeyFingerprint>>,
     pub(crate) running_clock: RunningClock,
     pub(crate) counters: Counters,
+    pub(crate) jobs: JobRegistry,
     pub(crate) started_at: Instant,
     generation: u64,
     sequence_counter: AtomicU64,
@@ -118,6 +120,7 @@ impl NodeContext {
             log_progress: LogProgress::default(),
             key_fingerprints: ArcSwap::default(),
             counters: Counters::default(),
+            jobs: JobRegistry::default(),
             started_at: Instant::now(),
             generation,
             sequence_counter: AtomicU64::new(1),
@@ -147,7 +150,20 @@ impl NodeContext {
         StdRng::from_seed(words.as_flattened().try_into().expect("four words have 32 bytes"))
     }
 
-    /// Starts `task` on the workers.
+    /// Starts a background job on the workers, with the default of `T` as its state.
+    pub(crate) fn spawn_job<S: Send + Sync + 'static, T: Default + Send + 'static>(
+        &self,
+        spec: JobSpec,
+        service: &Arc<S>,
+        run_step: impl for<'a> JobStep<'a, S, T>,
+    ) {
+        self.environment.spawn_task(
+            Executor::Workers,
+            self.jobs.register_job(spec, service.clone(), T::default(), run_step),
+        );
+    }
+
+    /// Starts `task`, which is a part of one request or one step of a job, on the workers.
     pub(crate) fn spawn_task<T: Send + 'static>(
         &self,
         task: impl Future<Output = T> + Send + 'static,

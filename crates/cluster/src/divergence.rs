@@ -1,7 +1,7 @@
 //! Lists the repositories whose replicas have diverged, and resolves one for an operator.
 
 mod corrections;
-mod history_comparison;
+pub(crate) mod history_comparison;
 mod previous_values;
 mod replaced_pushes;
 #[cfg(test)]
@@ -235,10 +235,6 @@ impl Rpc for ResolveDivergence {
 impl Divergences {
     pub(crate) fn new(replicas: Arc<ReplicaHost>) -> Self {
         Self { replicas }
-    }
-
-    pub(crate) fn start_tasks(self: &Arc<Self>) {
-        self.get_context().spawn_task(self.clone().run_history_comparison());
     }
 
     /// Lists the divergences that the responsive nodes know of.

@@ -18,6 +18,7 @@ use self::change_feed::{ChangeFeed, FeedPage};
 use crate::context::{NodeContext, read_metadata};
 use crate::encoding::encode_value;
 use crate::environment::TaskHandle;
+use crate::job::{Job, JobResult, JobSpec, NextStep};
 use crate::replica_host::ReplicaHost;
 use crate::rpc::{Router, Rpc, RpcResult, Service};
 
@@ -34,6 +35,7 @@ const CONCURRENT_REPOSITORY_COUNT: usize = 64;
 const REPOSITORY_TIMEOUT: Duration = Duration::from_secs(10);
 /// While seats are being copied, the skipped changes are read again at this interval.
 const REWIND_INTERVAL: Duration = Duration::from_mins(1);
+const ANTI_ENTROPY_JOB: JobSpec = JobSpec::new("anti_entropy");
 
 pub(crate) struct AntiEntropy {
     context: Arc<NodeContext>,
@@ -62,10 +64,6 @@ impl AntiEntropy {
             positions: Mutex::default(),
             feed: Mutex::default(),
         }
-    }
-
-    pub fn start_tasks(self: &Arc<Self>) {
-        self.context.spawn_task(self.clone().run_polls());
     }
 
     pub fn record_position(&self, peer: NodeId, position: LogPosition) {
@@ -158,19 +156,20 @@ impl AntiEntropy {
             .collect()
     }
 
-    async fn run_polls(self: Arc<Self>) {
-        let mut polls: HashMap<NodeId, TaskHandle<Option<PollState>>> = HashMap::default();
-        loop {
-            let round_end = Instant::now() + MIN_PEER_INTERVAL;
-            for peer in self.list_sharing_peers() {
-                let Some(state) = polls.get_mut(&peer).map_or(Some(None), FutureExt::now_or_never) else {
-                    continue;
-                };
-                polls.insert(peer, self.context.spawn_task(self.clone().poll_peer(peer, state)));
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
-            tokio::time::sleep_until(round_end).await;
+    async fn poll_peers(
+        self: &Arc<Self>,
+        job: &mut Job<HashMap<NodeId, TaskHandle<Option<PollState>>>>,
+    ) -> JobResult {
+        let polls = &mut job.state;
+        let round_end = Instant::now() + MIN_PEER_INTERVAL;
+        for peer in self.list_sharing_peers() {
+            let Some(state) = polls.get_mut(&peer).map_or(Some(None), FutureExt::now_or_never) else {
+                continue;
+            };
+            polls.insert(peer, self.context.spawn_task(self.clone().poll_peer(peer, state)));
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
+        Ok(NextStep::After(round_end.saturating_duration_since(Instant::now())))
     }
 
     /// Merges the changes of `peer` after `state`, and returns the new state. `None` means the stored cursor.
@@ -282,4 +281,8 @@ impl AntiEntropy {
         }
         Err(format!("{repository:?} did not catch up within {REPOSITORY_TIMEOUT:?}").into())
     }
+}
+
+pub(crate) fn start_jobs(anti_entropy: &Arc<AntiEntropy>) {
+    anti_entropy.context.spawn_job(ANTI_ENTROPY_JOB, anti_entropy, AntiEntropy::poll_peers);
 }

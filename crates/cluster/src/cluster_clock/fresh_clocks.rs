@@ -16,10 +16,12 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::readings::{LocalClock, Microseconds, Reading, Readings, SiteHash, TimeBounds};
 use super::{MAX_SITE_CLOCK_COUNT, MEASUREMENT_TIMEOUT, ReadClock, select_clocks};
 use crate::NodeContext;
+use crate::job::{Job, JobResult, JobSpec, NextStep};
 use crate::rpc::Service;
 
 /// Limits the peer requests that any number of clients with expired tokens cause.
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(5);
+pub(super) const CLOCK_QUERY_JOB: JobSpec = JobSpec::new("clock_query");
 
 #[derive(Default)]
 pub(super) struct FreshClocks {
@@ -128,12 +130,10 @@ impl NodeContext {
     }
 
     /// Queries overlap, so that a paused peer delays no later one.
-    pub(super) async fn run_clock_queries(self: Arc<Self>) {
-        loop {
-            self.cluster_clock.fresh_clocks.query_request.notified().await;
-            self.spawn_task(self.clone().query_clocks());
-            tokio::time::sleep(MIN_QUERY_INTERVAL).await;
-        }
+    pub(super) async fn start_requested_query(self: &Arc<Self>, _: &mut Job) -> JobResult {
+        self.cluster_clock.fresh_clocks.query_request.notified().await;
+        self.spawn_task(self.clone().query_clocks());
+        Ok(NextStep::After(MIN_QUERY_INTERVAL))
     }
 
     async fn query_clocks(self: Arc<Self>) {

@@ -22,17 +22,14 @@ use super::Collector;
 use super::bundle_files::{build_bundle_directory, list_paths};
 use super::collection::{CollectionMode, PIN_TIMEOUT};
 use crate::Result;
-use crate::context::write_metadata;
 use crate::data_directory::list_quarantine_directories;
 use crate::encoding::encode_value;
 use crate::environment::BlockingPool;
 use crate::replica_host::{ReadOptions, ReplicaHandle};
 use crate::rpc::{Rpc, RpcResult, Service};
-use crate::tables::erasure_counts::{read_collected_count, read_stored_count};
+use crate::tables::erasure_counts::read_stored_count;
 use crate::tables::keys::{COLLECTED_COUNT_KEY, ERASED_COUNT_KEY};
-use crate::tables::registers::catalog::{ROOT_NAME, is_deletion_marker};
 use crate::tables::registers::horizon::{HORIZON_NAME, Horizon};
-use crate::tables::registers::records::read_stored_value;
 
 /// How long a node waits to vote in a group whose data it holds, or to have removed that data.
 const SEAT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -42,11 +39,6 @@ const READER_TIMEOUT: Duration = Duration::from_mins(5);
 /// How long a peer's request for objects waits for the collection of an erasure.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) const COLLECTION_POLL_INTERVAL: Duration = Duration::from_millis(20);
-
-/// This metadata key exists once [`Collector::repeat_earlier_purges`] is complete.
-const REPEATED_PURGES_KEY: &[u8] = b"earlier_purges_are_repeated";
-const PURGE_RETRY_DELAY: Duration = Duration::from_mins(1);
-const PAGE_SIZE: usize = 1024;
 
 /// What one replica did in an erasure.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -176,7 +168,7 @@ impl Collector {
     }
 
     /// A node that does not vote cannot learn which objects are unreachable, and its copy may be needed whole.
-    async fn collect_local_copy(
+    pub(crate) async fn collect_local_copy(
         self: &Arc<Self>,
         repository: &RepositoryId,
         retention: Option<Duration>,
@@ -239,7 +231,10 @@ impl Collector {
         Ok(removed_count)
     }
 
-    async fn erase_local_bytes(self: &Arc<Self>, repositories: Vec<RepositoryId>) -> io::Result<()> {
+    pub(crate) async fn erase_local_bytes(
+        self: &Arc<Self>,
+        repositories: Vec<RepositoryId>,
+    ) -> io::Result<()> {
         let read_count = |repository| self.read_count(repository, COLLECTED_COUNT_KEY);
         let counts: Vec<_> = repositories.iter().map(read_count).collect::<io::Result<_>>()?;
         let (storage, ids) = (self.context.storage.clone(), repositories.clone());
@@ -287,61 +282,6 @@ impl Collector {
             self.erase_local_bytes(vec![handle.id.clone()]).await?;
         }
         Ok(true)
-    }
-
-    /// Erases the purged repositories again, once per storage. Up to version 0.5.0, a recovery could copy their objects
-    /// from a backup to a replica that had completed the erasure.
-    pub(crate) async fn repeat_earlier_purges(self: Arc<Self>) {
-        while let Err(error) = self.try_repeat_earlier_purges().await {
-            tracing::warn!(%error, "cannot repeat the erasure of the purged repositories yet");
-            tokio::time::sleep(PURGE_RETRY_DELAY).await;
-        }
-    }
-
-    async fn try_repeat_earlier_purges(self: &Arc<Self>) -> RpcResult<()> {
-        let storage = &self.context.storage;
-        if storage.get_metadata(REPEATED_PURGES_KEY)?.is_some() {
-            return Ok(());
-        }
-        let repositories = self.list_purged_repositories().await?;
-        for repository in &repositories {
-            if storage.get_object_usage(repository)?.object_count > 0 {
-                self.collect_local_copy(repository, None).await?;
-            }
-        }
-        if !repositories.is_empty() {
-            self.erase_local_bytes(repositories).await?;
-        }
-        write_metadata(storage, REPEATED_PURGES_KEY, &true).await;
-        Ok(())
-    }
-
-    /// Lists the permanently deleted repositories that this node has collected for an erasure.
-    async fn list_purged_repositories(self: &Arc<Self>) -> io::Result<Vec<RepositoryId>> {
-        let (mut repositories, mut start_after) = (Vec::new(), None);
-        loop {
-            let collector = self.clone();
-            let scan_page = move || {
-                let storage = &collector.context.storage;
-                let page = storage.list_all_repositories(start_after.as_ref(), PAGE_SIZE)?;
-                for id in &page {
-                    if read_collected_count(storage, id)? > 0
-                        && is_deletion_marker(
-                            &ROOT_NAME,
-                            read_stored_value(storage, id, &ROOT_NAME)?.as_ref(),
-                        )
-                    {
-                        repositories.push(id.clone());
-                    }
-                }
-                io::Result::Ok((repositories, page.get(PAGE_SIZE - 1).cloned()))
-            };
-            (repositories, start_after) =
-                self.context.run_in_pool(BlockingPool::NormalPriority, scan_page).await?;
-            if start_after.is_none() {
-                return Ok(repositories);
-            }
-        }
     }
 
     /// Removes the objects of erasures that a restored disk or an interrupted copy has missed. It follows an import of the voters'

@@ -3,27 +3,21 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use refquorum_replication::{Divergence, TransactionId};
 use refquorum_storage::Storage;
-use refquorum_types::{Epoch, NodeId, ObjectId, RefName, RepositoryId, SEAT_COUNT};
+use refquorum_types::{Epoch, NodeId, ObjectId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
 use super::Divergences;
-use crate::context::{read_metadata, write_metadata};
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::history::entries::{build_key_prefix, decode_entry, decode_name};
 use crate::tables::keys::HISTORY_PREFIX;
 
-const COMPLETION_KEY: &[u8] = b"has_compared_histories";
-const PAGE_SIZE: usize = 1024;
-/// Each round is followed by a pause of its own duration, and of at least this.
-const MIN_PAUSE: Duration = Duration::from_secs(2);
+pub(crate) const PAGE_SIZE: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
-struct Change {
+pub(crate) struct Change {
     name: RefName,
     version: u64,
     oid: ObjectId,
@@ -36,7 +30,7 @@ fn decode_change(key: &[u8], value: &[u8]) -> io::Result<Option<Change>> {
 }
 
 /// Returns the next changes after the key `cursor`, and advances it. Only the end has an empty result.
-fn scan_changes(
+pub(crate) fn scan_changes(
     storage: &Storage,
     repository: &RepositoryId,
     cursor: &mut Option<Vec<u8>>,
@@ -99,65 +93,8 @@ impl Divergences {
         self.get_context().membership.get_voting_group(repository.group).map(|group| group.epoch)
     }
 
-    pub(super) async fn run_history_comparison(self: Arc<Self>) {
-        if let Err(error) = self.compare_histories().await {
-            tracing::warn!(%error, "cannot list the histories to compare; the next start repeats that");
-        }
-    }
-
-    async fn compare_histories(self: &Arc<Self>) -> io::Result<()> {
-        let context = self.get_context();
-        if read_metadata(&context.storage, COMPLETION_KEY)? == Some(true) {
-            return Ok(());
-        }
-        // Each repository has the peers that have compared its changes.
-        let mut pending: Vec<_> =
-            self.list_changed_repositories().await?.into_iter().map(|id| (id, Vec::new())).collect();
-        let repository_count = pending.len();
-        while !pending.is_empty() {
-            let started_at = Instant::now();
-            for (repository, compared_peers) in &mut pending {
-                for peer in context.list_responsive_replicas(repository.group) {
-                    if !compared_peers.contains(&peer) && self.send_changes(repository, peer).await.is_ok() {
-                        compared_peers.push(peer);
-                    }
-                }
-            }
-            pending.retain(|(_, compared_peers)| compared_peers.len() < SEAT_COUNT - 1);
-            if !pending.is_empty() {
-                tokio::time::sleep(started_at.elapsed().max(MIN_PAUSE)).await;
-            }
-        }
-        write_metadata(&context.storage, COMPLETION_KEY, &true).await;
-        if repository_count > 0 {
-            tracing::info!(repository_count, "compared the histories of version 0.1.0");
-        }
-        Ok(())
-    }
-
-    async fn list_changed_repositories(&self) -> io::Result<Vec<RepositoryId>> {
-        let (context, mut repositories, mut start_after) = (self.get_context(), Vec::new(), None);
-        loop {
-            let page = context.storage.list_all_repositories(start_after.as_ref(), PAGE_SIZE)?;
-            let Some(last) = page.last() else { return Ok(repositories) };
-            start_after = Some(last.clone());
-            let storage = context.storage.clone();
-            let select_changed = move || -> io::Result<_> {
-                let (pacer, mut changed) = (storage.create_pacer(), Vec::new());
-                for repository in page {
-                    pacer.pace_task();
-                    if !scan_changes(&storage, &repository, &mut None)?.is_empty() {
-                        changed.push(repository);
-                    }
-                }
-                Ok(changed)
-            };
-            repositories.extend(context.run_blocking(select_changed).await?);
-        }
-    }
-
     /// Returns the names and versions for which `peer` has another value.
-    pub(super) async fn send_changes(
+    pub(crate) async fn send_changes(
         self: &Arc<Self>,
         repository: &RepositoryId,
         peer: NodeId,

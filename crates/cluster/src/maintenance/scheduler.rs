@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use crate::collector::Collector;
 use crate::collector::collection::CollectionMode;
 use crate::environment::BlockingPool;
+use crate::job::{Job, JobResult, JobSpec, NextStep};
 use crate::tables::deletion::read_expiry_time;
 use crate::{Repositories, Result};
 
@@ -35,69 +36,81 @@ const MIN_OVERDUE_TIME: Duration = Duration::from_secs(10);
 /// For this long, each poll attempts a due expiry. Afterwards a collection reschedules it, because the other replicas
 /// may have begun to measure the retention days later.
 const EXPIRY_POLL_DURATION: Duration = Duration::from_secs(30);
+pub(super) const SMALL_COLLECTION_JOB: JobSpec = JobSpec::new("small_collection")
+    .with_start_delay(POLL_INTERVAL)
+    .with_retry(POLL_INTERVAL, "cannot list the due collections");
+pub(super) const LARGE_COLLECTION_JOB: JobSpec = JobSpec::new("large_collection")
+    .with_start_delay(POLL_INTERVAL)
+    .with_retry(POLL_INTERVAL, "cannot list the due collections");
 
-impl Collector {
-    pub(crate) async fn run_collections(self: Arc<Self>, repositories: Arc<Repositories>) {
-        tokio::join!(
-            self.run_scheduler(&repositories, 0..=LARGE_OBJECT_COUNT - 1),
-            self.run_scheduler(&repositories, LARGE_OBJECT_COUNT..=u64::MAX)
-        );
+#[derive(Default)]
+pub(super) struct Schedule {
+    cursor: Option<DueCollection>,
+    /// Drawn from [`GROWTH_PERCENTS`] again after each collection.
+    growth_percent: Option<u64>,
+}
+
+impl Repositories {
+    pub(super) async fn collect_small_repositories(self: &Arc<Self>, job: &mut Job<Schedule>) -> JobResult {
+        self.collector.run_due_collections(self, 0..=LARGE_OBJECT_COUNT - 1, job).await
     }
 
-    /// Cycles through the due collections, and runs those of the repositories in `object_counts`.
-    async fn run_scheduler(
+    pub(super) async fn collect_large_repositories(self: &Arc<Self>, job: &mut Job<Schedule>) -> JobResult {
+        self.collector.run_due_collections(self, LARGE_OBJECT_COUNT..=u64::MAX, job).await
+    }
+}
+
+impl Collector {
+    /// Examines the next page of due collections, and runs those of the repositories in `object_counts`.
+    async fn run_due_collections(
         self: &Arc<Self>,
         repositories: &Arc<Repositories>,
         object_counts: RangeInclusive<u64>,
-    ) {
-        let (mut cursor, mut growth_percent) =
-            (None, self.context.create_generator().random_range(GROWTH_PERCENTS));
-        loop {
-            tokio::time::sleep(POLL_INTERVAL).await;
-            let (collector, object_counts, start_after) =
-                (self.clone(), object_counts.clone(), cursor.take());
-            let list_collections = move || {
-                let storage = &collector.context.storage;
-                let mut page = storage.list_due_collections(
-                    collector.context.get_system_time(),
-                    start_after.as_ref(),
-                    PAGE_SIZE,
-                )?;
-                let next_cursor = page.get(PAGE_SIZE - 1).cloned();
-                page.retain(|collection| {
-                    object_counts.contains(&collection.usage.object_count)
-                        && collector.should_run_collection(collection, growth_percent)
-                });
-                io::Result::Ok((page, next_cursor))
-            };
-            let page = match self.context.run_in_pool(BlockingPool::NormalPriority, list_collections).await {
-                Ok((page, next_cursor)) => {
-                    cursor = next_cursor;
-                    page
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot list the due collections");
-                    continue;
-                }
-            };
-            for DueCollection { repository, .. } in page {
-                let started_at = Instant::now();
-                if let Err(error) = self.run_background_collection(repositories, &repository).await {
-                    tracing::warn!(?repository, %error, "background collection failed");
-                }
-                growth_percent = self.context.create_generator().random_range(GROWTH_PERCENTS);
-                tokio::time::sleep(MAX_PAUSE.min(started_at.elapsed() * PAUSE_FACTOR)).await;
+        job: &mut Job<Schedule>,
+    ) -> JobResult {
+        let growth_percent = *job
+            .state
+            .growth_percent
+            .get_or_insert_with(|| self.context.create_generator().random_range(GROWTH_PERCENTS));
+        let (collector, start_after) = (self.clone(), job.state.cursor.take());
+        let list_collections = move || {
+            let storage = &collector.context.storage;
+            let mut page = storage.list_due_collections(
+                collector.context.get_system_time(),
+                start_after.as_ref(),
+                PAGE_SIZE,
+            )?;
+            let next_cursor = page.get(PAGE_SIZE - 1).cloned();
+            page.retain(|collection| {
+                object_counts.contains(&collection.usage.object_count)
+                    && collector.should_run_collection(collection, growth_percent)
+            });
+            io::Result::Ok((page, next_cursor))
+        };
+        let page;
+        (page, job.state.cursor) =
+            self.context.run_in_pool(BlockingPool::NormalPriority, list_collections).await?;
+        for DueCollection { repository, .. } in page {
+            let started_at = Instant::now();
+            if let Err(error) = self.run_background_collection(repositories, &repository, job).await {
+                job.count_failure();
+                tracing::warn!(?repository, %error, "background collection failed");
             }
+            job.state.growth_percent = None;
+            tokio::time::sleep(MAX_PAUSE.min(started_at.elapsed() * PAUSE_FACTOR)).await;
         }
+        Ok(NextStep::After(POLL_INTERVAL))
     }
 
     async fn run_background_collection(
         self: &Arc<Self>,
         repositories: &Arc<Repositories>,
         repository: &RepositoryId,
+        job: &Job<Schedule>,
     ) -> Result<()> {
         if let Some(overdue_time) = self.measure_expiry_delay(repository) {
             if let Err(error) = repositories.expire_repository(repository).await {
+                job.count_failure();
                 tracing::warn!(?repository, %error, "cannot commit the expiry of a deleted repository");
             }
             if overdue_time < EXPIRY_POLL_DURATION {

@@ -19,11 +19,17 @@ use crate::StartError;
 use crate::cluster_view::marks::read_mark_file;
 use crate::cluster_view::state::{append_changes, load_state};
 use crate::data_directory::{build_storage_options, list_quarantine_directories};
+use crate::job::{Job, JobResult, JobSpec, NextStep};
 use crate::rpc::{Rpc, RpcResult, Service};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 const REQUEST_REMOVAL_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+pub(super) const FOUNDING_JOB: JobSpec =
+    JobSpec::new("founding").with_retry(RETRY_DELAY, "cannot create the cluster");
+const FOUNDING_REQUEST_REMOVAL_JOB: JobSpec = JobSpec::new("founding_request_removal")
+    .with_retry(REQUEST_REMOVAL_INTERVAL, "cannot delete the request of `refquorum create-cluster`");
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Initialization {
@@ -121,60 +127,60 @@ impl Rpc for PromiseFounding {
 }
 
 impl MembershipDriver {
-    /// The founder with the first name creates the cluster, after [`request_founding`].
-    pub(super) async fn run_founding(self: Arc<Self>) {
-        let (config, mut warned_at) = (&self.context.config, Instant::now());
+    /// The founder with the first name creates the cluster, after [`request_founding`]. The state has the time of the
+    /// last warning, and the time since which all founders are present.
+    pub(super) async fn run_founding(
+        self: &Arc<Self>,
+        job: &mut Job<Option<(Instant, Instant)>>,
+    ) -> JobResult {
+        if !self.context.membership.view.load().state.can_found_cluster() {
+            self.context.spawn_job(FOUNDING_REQUEST_REMOVAL_JOB, self, Self::remove_founding_request);
+            return Ok(NextStep::Never);
+        }
+        let config = &self.context.config;
+        let (warned_at, all_present_since) =
+            job.state.get_or_insert_with(|| (Instant::now(), Instant::now()));
         let peer_names: Vec<_> =
             config.peers.iter().map(|peer| &peer.name).filter(|name| **name != config.name).collect();
-        let mut all_present_since = Instant::now();
-        while self.context.membership.view.load().state.can_found_cluster() {
-            let mut absent_names = peer_names.clone();
-            absent_names.retain(|name| {
-                !self.context.test_peer(NodeId::from_name(name), |report| report.can_found_cluster)
-            });
-            if !absent_names.is_empty() {
-                all_present_since = Instant::now();
-                if warned_at.elapsed() >= WARNING_INTERVAL {
-                    tracing::warn!(
-                        ?absent_names,
-                        "a new cluster needs all peers running, each after `refquorum init`"
-                    );
-                    warned_at = Instant::now();
-                }
-            } else if !config.get_founding_request_file().exists() {
-                if warned_at.elapsed() >= WARNING_INTERVAL
-                    && config.find_first_founder() == Some(&config.name)
-                {
-                    tracing::warn!(
-                        "no peer has a cluster; for a new one, run `refquorum create-cluster` on this node"
-                    );
-                    warned_at = Instant::now();
-                }
-            } else if peer_names.iter().all(|name| config.name < **name)
-                && all_present_since.elapsed() >= config.founding_delay
-                && let Err(error) = self.create_cluster().await
-            {
-                tracing::warn!(%error, "cannot create the cluster");
-                tokio::time::sleep(Duration::from_secs(1)).await;
+        let mut absent_names = peer_names.clone();
+        absent_names.retain(|name| {
+            !self.context.test_peer(NodeId::from_name(name), |report| report.can_found_cluster)
+        });
+        if !absent_names.is_empty() {
+            *all_present_since = Instant::now();
+            if warned_at.elapsed() >= WARNING_INTERVAL {
+                tracing::warn!(
+                    ?absent_names,
+                    "a new cluster needs all peers running, each after `refquorum init`"
+                );
+                *warned_at = Instant::now();
             }
-            tokio::time::sleep(POLL_INTERVAL).await;
+        } else if !config.get_founding_request_file().exists() {
+            if warned_at.elapsed() >= WARNING_INTERVAL && config.find_first_founder() == Some(&config.name) {
+                tracing::warn!(
+                    "no peer has a cluster; for a new one, run `refquorum create-cluster` on this node"
+                );
+                *warned_at = Instant::now();
+            }
+        } else if peer_names.iter().all(|name| config.name < **name)
+            && all_present_since.elapsed() >= config.founding_delay
+        {
+            self.create_cluster().await?;
         }
-        self.remove_founding_requests().await;
+        Ok(NextStep::After(POLL_INTERVAL))
     }
 
     /// Deletes every request that a member has or receives. It must not outlast the storage, which a repair or a
     /// reinstallation may replace alone.
-    async fn remove_founding_requests(&self) {
-        loop {
-            let path = self.context.config.get_founding_request_file();
-            if self.context.membership.get_map().is_some()
-                && let Err(error) = self.context.run_blocking(move || fs::remove_file(path)).await
-                && error.kind() != io::ErrorKind::NotFound
-            {
-                return tracing::warn!(%error, "cannot delete the request of `refquorum create-cluster`");
-            }
-            tokio::time::sleep(REQUEST_REMOVAL_INTERVAL).await;
+    async fn remove_founding_request(self: &Arc<Self>, _: &mut Job) -> JobResult {
+        let path = self.context.config.get_founding_request_file();
+        if self.context.membership.get_map().is_some()
+            && let Err(error) = self.context.run_blocking(move || fs::remove_file(path)).await
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            return Err(error.into());
         }
+        Ok(NextStep::After(REQUEST_REMOVAL_INTERVAL))
     }
 
     async fn build_initial_map(&self) -> Result<ClusterMap, PlacementError> {

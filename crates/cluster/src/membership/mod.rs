@@ -60,20 +60,18 @@ impl MembershipDriver {
             registrations: RegistrationQueue::default(),
         }
     }
+}
 
-    pub(crate) fn start_tasks(self: &Arc<Self>) {
-        self.update_peer_list();
-        self.context.spawn_task(self.clone().run_founding());
-        self.context.spawn_task(self.clone().run_restarts());
-        self.context.spawn_task(self.clone().run_mark_sync());
-        self.context.spawn_task(self.clone().run_registration());
-        self.context.spawn_task(self.clone().run_state_fetches());
-        self.context.spawn_task(self.clone().run_state_offers());
-        self.context.spawn_task(self.clone().run_register_polls());
-        self.context.spawn_task(self.clone().run_revocation_commits());
-        self.context.spawn_task(self.clone().run_seat_tasks());
-        self.context.spawn_task(self.clone().run_removed_group_erasures());
-        self.context.spawn_task(self.clone().run_rebalancer());
-        self.context.spawn_task(self.clone().run_upgrades());
-    }
+pub(crate) fn start_jobs(driver: &Arc<MembershipDriver>) {
+    driver.update_peer_list();
+    let context = &driver.context;
+    context.spawn_job(founding::FOUNDING_JOB, driver, MembershipDriver::run_founding);
+    context.spawn_job(peers::MARK_SYNC_JOB, driver, MembershipDriver::sync_marks);
+    context.spawn_job(registration::REGISTRATION_JOB, driver, MembershipDriver::run_registration);
+    context.spawn_job(synchronization::STATE_FETCH_JOB, driver, MembershipDriver::fetch_newer_state);
+    context.spawn_job(synchronization::STATE_OFFER_JOB, driver, MembershipDriver::offer_state);
+    context.spawn_job(synchronization::REGISTER_POLL_JOB, driver, MembershipDriver::poll_registers);
+    context.spawn_job(revocation::REVOCATION_COMMIT_JOB, driver, MembershipDriver::commit_merged_revocations);
+    context.spawn_job(rebalancer::REBALANCER_JOB, driver, MembershipDriver::rebalance_seats);
+    context.spawn_job(upgrade::UPGRADE_JOB, driver, MembershipDriver::advance_upgrade);
 }

@@ -5,15 +5,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use refquorum_membership::{Report, ReportClass};
+use refquorum_membership::{Mark, Report, ReportClass};
 use refquorum_transport::Peer;
 use refquorum_types::NodeId;
 
 use super::MembershipDriver;
 use crate::cluster_view::peers::{AddressOverride, PEER_MARKS_KEY};
 use crate::cluster_view::state::put_value;
+use crate::job::{Job, JobResult, JobSpec, NextStep};
 
 const MARK_SYNC_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const MARK_SYNC_JOB: JobSpec = JobSpec::new("mark_sync");
 
 impl MembershipDriver {
     /// A report precedes all frames of its connection, and a rollback ends the voting before this returns.
@@ -83,22 +85,24 @@ impl MembershipDriver {
     }
 
     /// Makes this node's mark and its marks of the peers durable.
-    pub(super) async fn run_mark_sync(self: Arc<Self>) {
+    pub(super) async fn sync_marks(
+        self: &Arc<Self>,
+        job: &mut Job<Option<BTreeMap<NodeId, Mark>>>,
+    ) -> JobResult {
         let membership = &self.context.membership;
-        let mut stored_marks = membership.peers.marks.lock().clone();
-        loop {
-            tokio::time::sleep(MARK_SYNC_INTERVAL).await;
-            let marks = membership.peers.marks.lock().clone();
-            if marks != stored_marks {
-                // This record does not advance the own mark, so an idle cluster stops writing.
-                put_value(&self.context.storage, PEER_MARKS_KEY, Some(&marks));
-                stored_marks = marks;
-            }
-            if membership.marks.is_dirty() {
-                let context = self.context.clone();
-                self.context.run_blocking(move || context.membership.marks.write_file()).await;
-            }
+        let stored_marks = job.state.get_or_insert_with(|| membership.peers.marks.lock().clone());
+        tokio::time::sleep(MARK_SYNC_INTERVAL).await;
+        let marks = membership.peers.marks.lock().clone();
+        if marks != *stored_marks {
+            // This record does not advance the own mark, so an idle cluster stops writing.
+            put_value(&self.context.storage, PEER_MARKS_KEY, Some(&marks));
+            *stored_marks = marks;
         }
+        if membership.marks.is_dirty() {
+            let context = self.context.clone();
+            self.context.run_blocking(move || context.membership.marks.write_file()).await;
+        }
+        Ok(NextStep::Immediately)
     }
 
     /// Returns the nodes of the map and, until this node can vote, the other configured peers.

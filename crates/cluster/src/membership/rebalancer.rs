@@ -14,44 +14,43 @@ use tokio::time::Instant;
 
 use super::MembershipDriver;
 use crate::Credential;
+use crate::job::{Job, JobResult, JobSpec, NextStep};
 
 const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const REBALANCER_JOB: JobSpec = JobSpec::new("rebalancer")
+    .with_start_delay(PLANNING_INTERVAL)
+    .with_retry(PLANNING_INTERVAL, "cannot commit a rebalancing step");
 
 impl MembershipDriver {
-    pub(super) async fn run_rebalancer(self: Arc<Self>) {
-        let mut unresponsive_since: HashMap<NodeId, Instant> = HashMap::default();
-        loop {
-            tokio::time::sleep(PLANNING_INTERVAL).await;
-            let view = self.context.membership.view.load_full();
-            let Some(map) = view.state.map.clone() else { continue };
-            unresponsive_since = self.track_failures(&map, &unresponsive_since);
-            let system_group = RepositoryId::SYSTEM.group;
-            let mut occupants = map.groups[system_group.0 as usize].seats.iter().map(|seat| seat.node);
-            if occupants.find(|node| view.is_confirmed_voter(&*self.context, system_group, *node))
-                != Some(self.context.node_id)
-            {
-                continue;
-            }
-            let (driver, old_map, since) = (self.clone(), map.clone(), unresponsive_since.clone());
-            let step = async {
-                let Some(next) =
-                    self.context.run_blocking(move || driver.plan_next_map(&view, &old_map, &since)).await?
-                else {
-                    return Ok(());
-                };
-                // The read of the register can wait for a majority, which the return of a node that `next` marks dead provides.
-                let is_valid = |current: &ClusterMap| {
-                    current.version == map.version
-                        && !unresponsive_since.keys().any(|node| self.context.is_node_responsive(*node))
-                };
-                self.update_map(Credential::for_node(), |current| Ok(is_valid(current).then(|| next.clone())))
-                    .await
-                    .map(drop)
-            };
-            if let Err(error) = step.await {
-                tracing::warn!(%error, "cannot commit a rebalancing step");
-            }
+    pub(super) async fn rebalance_seats(
+        self: &Arc<Self>,
+        job: &mut Job<HashMap<NodeId, Instant>>,
+    ) -> JobResult {
+        let view = self.context.membership.view.load_full();
+        let Some(map) = view.state.map.clone() else { return Ok(NextStep::After(PLANNING_INTERVAL)) };
+        job.state = self.track_failures(&map, &job.state);
+        let unresponsive_since = &job.state;
+        let system_group = RepositoryId::SYSTEM.group;
+        let mut occupants = map.groups[system_group.0 as usize].seats.iter().map(|seat| seat.node);
+        if occupants.find(|node| view.is_confirmed_voter(&*self.context, system_group, *node))
+            != Some(self.context.node_id)
+        {
+            return Ok(NextStep::After(PLANNING_INTERVAL));
         }
+        let (driver, old_map, since) = (self.clone(), map.clone(), unresponsive_since.clone());
+        let Some(next) =
+            self.context.run_blocking(move || driver.plan_next_map(&view, &old_map, &since)).await?
+        else {
+            return Ok(NextStep::After(PLANNING_INTERVAL));
+        };
+        // The read of the register can wait for a majority, which the return of a node that `next` marks dead provides.
+        let is_valid = |current: &ClusterMap| {
+            current.version == map.version
+                && !unresponsive_since.keys().any(|node| self.context.is_node_responsive(*node))
+        };
+        self.update_map(Credential::for_node(), |current| Ok(is_valid(current).then(|| next.clone())))
+            .await?;
+        Ok(NextStep::After(PLANNING_INTERVAL))
     }
 
     /// Returns the time since which each unresponsive node has been so. When a long outage of a site begins to

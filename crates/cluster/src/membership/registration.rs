@@ -13,11 +13,13 @@ use tokio::time::Instant;
 use super::MembershipDriver;
 use crate::Credential;
 use crate::data_directory::list_quarantine_directories;
+use crate::job::{Job, JobResult, JobSpec, NextStep};
 use crate::rpc::{Rpc, RpcResult, Service};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+pub(super) const REGISTRATION_JOB: JobSpec = JobSpec::new("registration");
 
 /// After a power loss all nodes register at once, so concurrent requests share one write of the map.
 #[derive(Default)]
@@ -73,33 +75,36 @@ impl MembershipDriver {
         self.build_registration(&self.context.membership.view.load().state)
     }
 
-    pub(super) async fn run_registration(self: Arc<Self>) {
+    /// The state is the time of the last warning. A failure is no error of the step, because a change of the view must end
+    /// the delay before the next attempt.
+    pub(super) async fn run_registration(self: &Arc<Self>, job: &mut Job<Option<Instant>>) -> JobResult {
         let (context, membership) = (&self.context, &self.context.membership);
-        let (mut view_changes, mut warned_at) = (membership.view_changes.subscribe(), Instant::now());
-        loop {
-            let is_unregistered = membership.get_map().is_none() || self.find_registration().is_some();
-            let peers: Vec<_> = self.list_peers().iter().map(|peer| NodeId::from_name(&peer.name)).collect();
-            // Peers send no heartbeats to a node that their map does not list, so it has to ask.
-            if is_unregistered || !peers.iter().any(|peer| context.is_node_responsive(*peer)) {
-                let voter = context.list_responsive_replicas(SYSTEM_GROUP).first().copied();
-                let peer = voter.or_else(|| peers.choose(&mut context.create_generator()).copied());
-                if let Some(peer) = peer
-                    && let Err(error) = self.register_through_peer(peer).await
-                    && is_unregistered
-                    && warned_at.elapsed() >= WARNING_INTERVAL
-                {
+        let (mut view_changes, warned_at) =
+            (membership.view_changes.subscribe(), *job.state.get_or_insert_with(Instant::now));
+        let is_unregistered = membership.get_map().is_none() || self.find_registration().is_some();
+        let peers: Vec<_> = self.list_peers().iter().map(|peer| NodeId::from_name(&peer.name)).collect();
+        // Peers send no heartbeats to a node that their map does not list, so it has to ask.
+        if is_unregistered || !peers.iter().any(|peer| context.is_node_responsive(*peer)) {
+            let voter = context.list_responsive_replicas(SYSTEM_GROUP).first().copied();
+            let peer = voter.or_else(|| peers.choose(&mut context.create_generator()).copied());
+            if let Some(peer) = peer
+                && let Err(error) = self.register_through_peer(peer).await
+            {
+                job.count_failure();
+                if is_unregistered && warned_at.elapsed() >= WARNING_INTERVAL {
                     match membership.get_map() {
                         Some(_) => tracing::warn!(%error, "cannot register in the cluster map yet"),
                         None => {
                             tracing::warn!(%error, "no peer has a map yet; a new cluster needs `refquorum init`")
                         }
                     }
-                    warned_at = Instant::now();
+                    job.state = Some(Instant::now());
                 }
             }
-            let interval = if is_unregistered { RETRY_INTERVAL } else { IDLE_INTERVAL };
-            tokio::time::timeout(interval, view_changes.changed()).await.ok();
         }
+        let interval = if is_unregistered { RETRY_INTERVAL } else { IDLE_INTERVAL };
+        tokio::time::timeout(interval, view_changes.changed()).await.ok();
+        Ok(NextStep::Immediately)
     }
 
     async fn register_through_peer(self: &Arc<Self>, peer: NodeId) -> RpcResult<()> {

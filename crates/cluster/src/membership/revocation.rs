@@ -9,12 +9,16 @@ use tokio::time::Instant;
 
 use super::MembershipDriver;
 use crate::cluster_view::REVOCATION_REGISTER;
+use crate::job::{Job, JobResult, JobSpec, NextStep};
 use crate::replica_host::revocation::CONFIRMATION_LIFETIME;
 use crate::{Credential, Error, Result};
 
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const COMMIT_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const REVOCATION_COMMIT_JOB: JobSpec = JobSpec::new("revocation_commit")
+    .with_retry(COMMIT_RETRY_INTERVAL, "cannot commit the merged revocation list")
+    .allow_transient_failures();
 
 impl MembershipDriver {
     /// Revokes `tokens`, each an id with its Unix time of expiry. After a success, no node serves a new request with
@@ -50,19 +54,15 @@ impl MembershipDriver {
     }
 
     /// Commits the entries of this node's list that the register may lack.
-    pub(super) async fn run_revocation_commits(self: Arc<Self>) {
+    pub(super) async fn commit_merged_revocations(self: &Arc<Self>, _: &mut Job) -> JobResult {
         let membership = &self.context.membership;
         let mut view_changes = membership.view_changes.subscribe();
-        loop {
-            view_changes
-                .wait_for(|()| membership.view.load().state.revocations.has_uncommitted_entries)
-                .await
-                .ok();
-            if let Err(error) = self.commit_revocations(Credential::for_node(), &[], false).await {
-                tracing::debug!(%error, "cannot commit the merged revocation list");
-            }
-            tokio::time::sleep(COMMIT_RETRY_INTERVAL).await;
-        }
+        view_changes
+            .wait_for(|()| membership.view.load().state.revocations.has_uncommitted_entries)
+            .await
+            .ok();
+        self.commit_revocations(Credential::for_node(), &[], false).await?;
+        Ok(NextStep::After(COMMIT_RETRY_INTERVAL))
     }
 
     /// Adds this node's entries and `tokens` to the register, broadcasts the list, and returns its version.

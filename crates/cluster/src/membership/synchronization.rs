@@ -12,11 +12,13 @@ use refquorum_replication::Value;
 use refquorum_types::{NodeId, RefName, RepositoryId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use super::MembershipDriver;
 use crate::cluster_view::version_gate::{FETCH_STATE_PATH, OFFER_STATE_PATH};
 use crate::cluster_view::{MAP_REGISTER, REVOCATION_REGISTER};
 use crate::encoding::{decode_for_update, decode_value, encode_value};
+use crate::job::{Job, JobResult, JobSpec, NextStep};
 use crate::replica_host::register::{ReadRegister, SwapRegister};
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::registers::records::read_stored_value;
@@ -25,6 +27,13 @@ use crate::{Credential, Error, Result};
 const MAX_ATTEMPT_COUNT: usize = 32;
 const REGISTER_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const OFFER_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const STATE_FETCH_JOB: JobSpec = JobSpec::new("state_fetch")
+    .with_retry(Duration::ZERO, "cannot fetch the cluster map")
+    .allow_transient_failures();
+pub(super) const STATE_OFFER_JOB: JobSpec = JobSpec::new("state_offer").with_start_delay(OFFER_INTERVAL);
+pub(super) const REGISTER_POLL_JOB: JobSpec = JobSpec::new("register_poll")
+    .with_start_delay(REGISTER_POLL_INTERVAL)
+    .with_retry(REGISTER_POLL_INTERVAL, "cannot read the system registers");
 
 /// Asks for the state that is newer than the caller's.
 #[derive(Serialize, Deserialize)]
@@ -89,72 +98,66 @@ impl MembershipDriver {
         Ok(())
     }
 
-    pub(crate) async fn run_state_fetches(self: Arc<Self>) {
-        let mut newer_peer = self.context.membership.newer_peer.subscribe();
-        loop {
-            let peer = *newer_peer.borrow_and_update();
-            if let Some(peer) = peer
-                && let Err(error) = self.fetch_state(peer).await
-            {
-                tracing::debug!(%peer, %error, "cannot fetch the cluster map");
-            }
+    /// Each further report of a newer peer repeats a failed fetch.
+    pub(super) async fn fetch_newer_state(
+        self: &Arc<Self>,
+        job: &mut Job<Option<watch::Receiver<Option<NodeId>>>>,
+    ) -> JobResult {
+        if let Some(newer_peer) = &mut job.state {
             newer_peer.changed().await.ok();
         }
+        let peer = *job
+            .state
+            .get_or_insert_with(|| self.context.membership.newer_peer.subscribe())
+            .borrow_and_update();
+        if let Some(peer) = peer {
+            self.fetch_state(peer).await?;
+        }
+        Ok(NextStep::Immediately)
     }
 
     /// Offers the state to the members that answer but do not list this node. Such a node has no map or an old one,
     /// and the `peers` of its configuration may all have been replaced.
-    pub(crate) async fn run_state_offers(self: Arc<Self>) {
-        loop {
-            tokio::time::sleep(OFFER_INTERVAL).await;
-            let view = self.context.membership.view.load_full();
-            let has_system_seat = view.find_since_epoch(SYSTEM_GROUP, self.context.node_id).is_some();
-            // After the loss of the system group, any node may have the only map.
-            let is_responsible =
-                has_system_seat || self.context.list_responsive_replicas(SYSTEM_GROUP).is_empty();
-            let Some(map) = view.state.map.as_ref().filter(|_| is_responsible) else { continue };
-            let offer_state = async |node| {
-                if self.context.transport.probe_peer(node, OFFER_INTERVAL / 2).await
-                    && !self.context.is_node_responsive(node)
-                    && let Some(update) = view.state.build_update(0, 0)
-                    && self.call_node(node, OfferState(update)).await.is_ok_and(|is_foreign| is_foreign)
-                {
-                    self.context.membership.record_foreign_peer(node);
-                }
-            };
-            let nodes = map.nodes.iter().map(|node| node.id);
-            join_all(nodes.filter(|node| !self.context.is_node_responsive(*node)).map(offer_state)).await;
-        }
+    pub(super) async fn offer_state(self: &Arc<Self>, _: &mut Job) -> JobResult {
+        let view = self.context.membership.view.load_full();
+        let has_system_seat = view.find_since_epoch(SYSTEM_GROUP, self.context.node_id).is_some();
+        // After the loss of the system group, any node may have the only map.
+        let is_responsible =
+            has_system_seat || self.context.list_responsive_replicas(SYSTEM_GROUP).is_empty();
+        let Some(map) = view.state.map.as_ref().filter(|_| is_responsible) else {
+            return Ok(NextStep::After(OFFER_INTERVAL));
+        };
+        let offer_state = async |node| {
+            if self.context.transport.probe_peer(node, OFFER_INTERVAL / 2).await
+                && !self.context.is_node_responsive(node)
+                && let Some(update) = view.state.build_update(0, 0)
+                && self.call_node(node, OfferState(update)).await.is_ok_and(|is_foreign| is_foreign)
+            {
+                self.context.membership.record_foreign_peer(node);
+            }
+        };
+        let nodes = map.nodes.iter().map(|node| node.id);
+        join_all(nodes.filter(|node| !self.context.is_node_responsive(*node)).map(offer_state)).await;
+        Ok(NextStep::After(OFFER_INTERVAL))
     }
 
     /// Adopts the values that the local system replica has committed, because their proposer may have failed
     /// before it told anyone.
-    pub(crate) async fn run_register_polls(self: Arc<Self>) {
-        let mut adopted_digest = None;
-        loop {
-            tokio::time::sleep(REGISTER_POLL_INTERVAL).await;
-            let poll = async {
-                let digest = self.context.storage.get_digest(&RepositoryId::SYSTEM)?;
-                if digest != adopted_digest {
-                    let (map, revocations) = (
-                        self.read_local_register(MAP_REGISTER)?,
-                        self.read_local_register(REVOCATION_REGISTER)?,
-                    );
-                    self.adopt_update(StateUpdate {
-                        cluster_id: self.context.require_map()?.cluster_id,
-                        map,
-                        revocations,
-                        ..StateUpdate::default()
-                    })
-                    .await;
-                }
-                Ok::<_, Error>(digest)
-            };
-            match poll.await {
-                Ok(digest) => adopted_digest = digest,
-                Err(error) => tracing::warn!(%error, "cannot read the system registers"),
-            }
+    pub(super) async fn poll_registers(self: &Arc<Self>, job: &mut Job<Option<u128>>) -> JobResult {
+        let digest = self.context.storage.get_digest(&RepositoryId::SYSTEM)?;
+        if digest != job.state {
+            let (map, revocations) =
+                (self.read_local_register(MAP_REGISTER)?, self.read_local_register(REVOCATION_REGISTER)?);
+            self.adopt_update(StateUpdate {
+                cluster_id: self.context.require_map()?.cluster_id,
+                map,
+                revocations,
+                ..StateUpdate::default()
+            })
+            .await;
         }
+        job.state = digest;
+        Ok(NextStep::After(REGISTER_POLL_INTERVAL))
     }
 
     fn read_local_register<T: DeserializeOwned>(&self, name: &str) -> std::io::Result<Option<T>> {

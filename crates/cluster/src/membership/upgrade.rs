@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use super::MembershipDriver;
 use crate::environment::BlockingPool;
+use crate::job::{Job, JobResult, JobSpec, NextStep};
 use crate::{Credential, Error, Result};
 
 const TARGET_VERSION: ClusterVersion = ClusterVersion::NEWEST;
@@ -19,6 +20,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The wait for the first report of a node that has just started, or has just adopted a map.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const UPGRADE_JOB: JobSpec =
+    JobSpec::new("upgrade").with_retry(RETRY_INTERVAL, "cannot activate the prepared cluster version yet");
 
 /// Repeats `check` until it succeeds, or returns its error after `timeout`.
 async fn poll_check(timeout: Duration, check: impl Fn() -> Result<()>) -> Result<()> {
@@ -44,7 +47,7 @@ impl MembershipDriver {
     }
 
     /// Activates a prepared version while this node votes in the system group.
-    pub(super) async fn run_upgrades(self: Arc<Self>) {
+    pub(super) async fn advance_upgrade(self: &Arc<Self>, _: &mut Job) -> JobResult {
         let (context, membership) = (&self.context, &self.context.membership);
         let mut view_changes = membership.view_changes.subscribe();
         let is_responsible = |_: &()| {
@@ -52,14 +55,9 @@ impl MembershipDriver {
                 && !context.has_version(TARGET_VERSION)
                 && membership.get_voting_group(SYSTEM_GROUP).is_some()
         };
-        loop {
-            view_changes.wait_for(is_responsible).await.ok();
-            if let Err(error) = self.activate_version().await {
-                tracing::warn!(%error, "cannot activate the prepared cluster version yet");
-                tokio::time::sleep(RETRY_INTERVAL).await;
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
+        view_changes.wait_for(is_responsible).await.ok();
+        self.activate_version().await?;
+        Ok(NextStep::After(POLL_INTERVAL))
     }
 
     async fn prepare_version(self: &Arc<Self>, credential: Credential) -> Result<()> {

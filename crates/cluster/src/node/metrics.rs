@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
 use crate::Cluster;
+use crate::job::{JobPhase, JobRegistry};
 use crate::repository::audit::count_unclonable_repositories;
 use crate::tables::registers::records::list_diverged_repositories;
 
@@ -33,6 +35,25 @@ fn encode_metric(
     metric: impl EncodeMetric,
 ) -> std::fmt::Result {
     metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
+}
+
+/// The label is not `job`, because Prometheus sets that one itself.
+fn encode_jobs(encoder: &mut DescriptorEncoder, jobs: &JobRegistry) -> std::fmt::Result {
+    let statuses = jobs.list_statuses();
+    let help = "Failed steps and items of a background job";
+    let mut failures = encoder.encode_descriptor("job_failures", help, None, MetricType::Counter)?;
+    for (name, status) in &statuses {
+        ConstCounter::new(status.failure_count).encode(failures.encode_family(&[("name", *name)])?)?;
+    }
+    let help = "1 for the current phase of a background job";
+    let mut phases = encoder.encode_descriptor("job_phase", help, None, MetricType::Gauge)?;
+    for (name, status) in &statuses {
+        for (phase, label) in JobPhase::LABELS {
+            let gauge = ConstGauge::new(i64::from(status.phase == phase));
+            gauge.encode(phases.encode_family(&[("name", *name), ("phase", label)])?)?;
+        }
+    }
+    Ok(())
 }
 
 impl Collector for ClusterCollector {
@@ -74,6 +95,7 @@ impl Collector for ClusterCollector {
         for (name, help, value) in totals {
             encode_metric(&mut encoder, name, help, ConstCounter::new(value))?;
         }
+        encode_jobs(&mut encoder, &cluster.context.jobs)?;
         let space = cluster.context.storage.get_disk_space();
         let diverged_count = list_diverged_repositories(&cluster.context.storage).map_or(0, |ids| ids.len());
         let gauges = [
@@ -154,5 +176,31 @@ impl Collector for ClusterCollector {
         gauges.into_iter().try_for_each(|(name, help, value)| {
             encode_metric(&mut encoder, name, help, ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX)))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_node::{TestNode, wait_until};
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn reports_the_jobs_and_their_cancellation() {
+        let (node, mut registry) = (TestNode::start_node().await, Registry::default());
+        node.cluster.register_metrics(&mut registry);
+        let has_line = |expected: &str| {
+            let mut text = String::new();
+            prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
+            text.lines().any(|line| line == expected)
+        };
+        for subject in ["audit", "history", "purge", "removal"] {
+            let line = format!("job_phase{{name=\"{subject}_migration\",phase=\"complete\"}} 1");
+            wait_until("the migration is complete", || has_line(&line)).await;
+        }
+        assert!(has_line("job_failures_total{name=\"packing\"} 0"));
+        assert!(has_line("job_phase{name=\"packing\",phase=\"running\"} 1"));
+        node.cluster.stop_node().await;
+        assert!(has_line("job_phase{name=\"packing\",phase=\"running\"} 0"));
+        assert!(has_line("job_phase{name=\"packing\",phase=\"cancelled\"} 1"));
     }
 }

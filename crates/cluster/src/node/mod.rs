@@ -20,7 +20,9 @@ use crate::object_transfer::repair::RepairQueue;
 use crate::replica_host::ReplicaHost;
 use crate::rpc::{Router, Service};
 use crate::{
-    Divergences, MembershipDriver, NodeContext, Proxy, Repositories, StartError, recovery, seat_copy,
+    Divergences, MembershipDriver, NodeContext, Proxy, Repositories, StartError, anti_entropy, cluster_clock,
+    maintenance, membership, migration, object_transfer, recovery, replica_host, repository, retention,
+    seat_copy,
 };
 
 /// One node of the cluster. Each component uses only those before it.
@@ -105,15 +107,18 @@ impl Cluster {
             proxy,
             router,
         });
-        cluster.replicas.start_tasks()?;
+        replica_host::start_jobs(&cluster.replicas)?;
         cluster.context.transport.start_serving(Arc::new(PeerEndpoint(cluster.clone())));
-        cluster.membership.start_tasks();
-        cluster.context.spawn_task(cluster.context.clone().run_clock_measurements());
-        cluster.context.spawn_task(cluster.context.clone().run_running_time_log());
-        cluster.transfer.start_tasks();
-        cluster.anti_entropy.start_tasks();
-        cluster.repositories.start_tasks();
-        cluster.divergences.start_tasks();
+        migration::start_jobs(&cluster.membership, &cluster.repositories, &cluster.divergences);
+        membership::start_jobs(&cluster.membership);
+        recovery::start_jobs(&cluster.membership);
+        seat_copy::start_jobs(&cluster.membership);
+        cluster_clock::start_jobs(&cluster.context);
+        retention::start_jobs(&cluster.context);
+        object_transfer::start_jobs(&cluster.transfer);
+        anti_entropy::start_jobs(&cluster.anti_entropy);
+        repository::start_jobs(&cluster.repositories);
+        maintenance::start_jobs(&cluster.repositories);
         Ok(cluster)
     }
 
@@ -122,9 +127,10 @@ impl Cluster {
         self.context.transport.drain_connections().await;
     }
 
-    /// Closes the peer connections and checkpoints the storage. The process exits afterwards.
+    /// Closes the peer connections, cancels the jobs and checkpoints the storage. The process exits afterwards.
     pub async fn stop_node(&self) {
         self.context.transport.shutdown().await;
+        self.context.jobs.cancel_jobs();
         self.context.log_running_time();
         let storage = self.context.storage.clone();
         self.context.run_blocking(move || storage.close_storage()).await;

@@ -19,8 +19,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use refquorum_git::{BasePackOptions, CacheKey, IndexedPack, Limits, ObjectCache, ObjectReader, SpaceCheck};
-use refquorum_storage::ObjectStore;
-use refquorum_storage::SpaceUse;
+use refquorum_storage::{ObjectStore, SpaceUse};
 use refquorum_types::{GroupId, NodeId, ObjectId, RepositoryId};
 use tokio::sync::Semaphore;
 
@@ -116,10 +115,6 @@ impl ObjectTransfer {
         })
     }
 
-    pub fn start_tasks(self: &Arc<Self>) {
-        self.context.spawn_task(self.clone().run_repairs());
-    }
-
     pub fn create_target(&self, repository: &RepositoryId) -> Arc<TransferTarget> {
         Arc::new(TransferTarget {
             id: repository.clone(),
@@ -167,4 +162,8 @@ impl ObjectTransfer {
             storage.block_until_indexed(storage.get_last_position()).ok();
         }
     }
+}
+
+pub(crate) fn start_jobs(transfer: &Arc<ObjectTransfer>) {
+    transfer.context.spawn_job(repair::OBJECT_REPAIR_JOB, transfer, ObjectTransfer::repair_damaged_objects);
 }

@@ -17,6 +17,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use super::{ObjectTransfer, TransferTarget};
+use crate::job::{Job, JobResult, JobSpec, NextStep};
 use crate::rpc::{Rpc, RpcResult, Service};
 
 /// An object that a peer may have is attempted again after this delay.
@@ -25,6 +26,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const PAUSE_FACTOR: u32 = 4;
 /// The objects about which one request asks a peer.
 const MAX_BATCH_LENGTH: usize = 1024;
+pub(super) const OBJECT_REPAIR_JOB: JobSpec = JobSpec::new("object_repair");
 
 /// Set for the whole process, because the index can fail before the node has started.
 static IS_INDEX_DAMAGED: LazyLock<watch::Sender<bool>> = LazyLock::new(|| watch::Sender::new(false));
@@ -142,27 +144,26 @@ impl Rpc for FindCopies {
 }
 
 impl ObjectTransfer {
-    pub(crate) async fn run_repairs(self: Arc<Self>) {
+    pub(super) async fn repair_damaged_objects(self: &Arc<Self>, job: &mut Job) -> JobResult {
         let (storage, repairs) = (&self.context.storage, &self.repairs);
-        loop {
-            let mut failure_time = None;
-            for repository in storage.list_damaged_repositories() {
-                let started_at = Instant::now();
-                let result =
-                    self.repair_objects(&repository, &self.list_repair_sources(repository.group)).await;
-                if storage.has_damaged_objects(&repository) {
-                    tracing::debug!(?repository, error = ?result.err(), "cannot repair all objects yet");
-                    *failure_time.get_or_insert(Duration::ZERO) += started_at.elapsed();
-                    repairs.unrepaired_repositories.lock().insert(repository);
-                    repairs.failures.notify_one();
-                }
-            }
-            let addition = repairs.additions.notified();
-            match failure_time {
-                Some(time) => _ = tokio::time::timeout(RETRY_DELAY.max(time * PAUSE_FACTOR), addition).await,
-                None => addition.await,
+        let mut failure_time = None;
+        for repository in storage.list_damaged_repositories() {
+            let started_at = Instant::now();
+            let result = self.repair_objects(&repository, &self.list_repair_sources(repository.group)).await;
+            if storage.has_damaged_objects(&repository) {
+                job.count_failure();
+                tracing::debug!(?repository, error = ?result.err(), "cannot repair all objects yet");
+                *failure_time.get_or_insert(Duration::ZERO) += started_at.elapsed();
+                repairs.unrepaired_repositories.lock().insert(repository);
+                repairs.failures.notify_one();
             }
         }
+        let addition = repairs.additions.notified();
+        match failure_time {
+            Some(time) => _ = tokio::time::timeout(RETRY_DELAY.max(time * PAUSE_FACTOR), addition).await,
+            None => addition.await,
+        }
+        Ok(NextStep::Immediately)
     }
 
     /// Returns the voters of `group`, then its other reachable members. The hash of a copy proves it, wherever it is from.

@@ -21,3 +21,11 @@ pub(crate) fn add_routes(driver: &Arc<MembershipDriver>, router: &mut Router) {
     router.add_rpc::<unreadable_refs::FindReadableRoots>(driver);
     router.add_rpc::<unreadable_refs::ListDamagedRepositories>(driver);
 }
+
+pub(crate) fn start_jobs(driver: &Arc<MembershipDriver>) {
+    driver.context.spawn_job(
+        restart::SYSTEM_GROUP_RESTART_JOB,
+        driver,
+        MembershipDriver::run_planned_restart,
+    );
+}

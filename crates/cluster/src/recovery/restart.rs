@@ -10,16 +10,19 @@ use refquorum_placement::ClusterMap;
 use refquorum_replication::{Ballot, SeatCopy, Value};
 use refquorum_types::{NodeId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
 use super::command::ListOccupancies;
 use crate::cluster_view::MAP_REGISTER;
 use crate::encoding::{decode_for_update, decode_value, encode_value};
+use crate::job::{Job, JobResult, JobSpec, NextStep};
 use crate::membership::MembershipDriver;
 use crate::rpc::{Rpc, RpcResult, Service};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+pub(super) const SYSTEM_GROUP_RESTART_JOB: JobSpec = JobSpec::new("system_group_restart")
+    .with_start_delay(POLL_INTERVAL)
+    .with_retry(POLL_INTERVAL, "cannot restart group 0 yet")
+    .allow_transient_failures();
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PromiseRestart {
@@ -74,19 +77,12 @@ impl Rpc for AcceptRestart {
 }
 
 impl MembershipDriver {
-    pub(crate) async fn run_restarts(self: Arc<Self>) {
-        let mut warned_at = Instant::now();
-        loop {
-            tokio::time::sleep(POLL_INTERVAL).await;
-            let plan = self.context.membership.view.load().plan_restart(&*self.context);
-            if let Some(plan) = plan
-                && let Err(error) = self.restart_system_group(&plan).await
-                && warned_at.elapsed() >= WARNING_INTERVAL
-            {
-                tracing::warn!(%error, "cannot restart group 0 yet");
-                warned_at = Instant::now();
-            }
+    pub(super) async fn run_planned_restart(self: &Arc<Self>, _: &mut Job) -> JobResult {
+        let plan = self.context.membership.view.load().plan_restart(&*self.context);
+        if let Some(plan) = plan {
+            self.restart_system_group(&plan).await?;
         }
+        Ok(NextStep::After(POLL_INTERVAL))
     }
 
     async fn restart_system_group(self: &Arc<Self>, plan: &RestartPlan) -> RpcResult<()> {

@@ -8,6 +8,7 @@ use refquorum_types::{NodeId, QUORUM_SIZE, RepositoryId};
 use tokio::time::Instant;
 
 use super::ReplicaHost;
+use crate::job::{Job, JobResult, JobSpec, NextStep};
 use crate::object_transfer::disk_space::{FULL_DISK_RETRY_DELAY, is_storage_full};
 use crate::rpc::RpcResult;
 
@@ -16,10 +17,13 @@ const INCOMPLETE_REPLICA_PAUSE: Duration = Duration::from_millis(200);
 /// A fetch that did not fit is repeated after this time, or once the free space has grown by this many bytes.
 const FAILED_FETCH_DELAY: Duration = Duration::from_secs(30);
 const MIN_FREED_BYTES: u64 = 4 << 20;
+pub(super) const REPLICA_COMPLETION_JOB: JobSpec = JobSpec::new("replica_completion")
+    .with_retry(INCOMPLETE_REPLICA_PAUSE, "cannot complete a replica")
+    .allow_transient_failures();
 
 /// The fetches that did not fit. Each repetition takes the free space for a while, which refuses other writes.
 #[derive(Default)]
-struct FailedFetches(BTreeMap<RepositoryId, (Instant, u64)>);
+pub(super) struct FailedFetches(BTreeMap<RepositoryId, (Instant, u64)>);
 
 impl FailedFetches {
     fn allows_fetch(&self, repository: &RepositoryId, available_bytes: u64) -> bool {
@@ -50,34 +54,31 @@ impl ReplicaHost {
         }
     }
 
-    pub(super) async fn run_completions(self: Arc<Self>) {
+    pub(super) async fn complete_next_replica(
+        self: &Arc<Self>,
+        job: &mut Job<(Option<RepositoryId>, FailedFetches)>,
+    ) -> JobResult {
         let incomplete_replicas = &self.context.incomplete_replicas;
-        let (mut cursor, mut failures) = (None, FailedFetches::default());
-        loop {
-            let next = incomplete_replicas.find_next_replica(cursor.as_ref());
-            cursor = next.as_ref().map(|(repository, _)| repository.clone());
-            let Some((repository, merge_count)) = next else {
-                tokio::time::sleep(FULL_DISK_RETRY_DELAY).await;
-                continue;
-            };
-            let available_bytes = self.context.storage.get_disk_space().available_bytes;
-            match self
-                .complete_replica(&repository, failures.allows_fetch(&repository, available_bytes))
-                .await
-            {
-                Ok(true) => {
-                    incomplete_replicas.remove_replica(&repository, merge_count);
-                    failures.0.remove(&repository);
-                    continue;
-                }
-                Ok(false) => {}
-                Err(error) if is_storage_full(&*error) => {
-                    failures.0.insert(repository, (Instant::now(), available_bytes));
-                }
-                Err(error) => tracing::debug!(?repository, %error, "cannot complete a replica"),
+        let (cursor, failures) = &mut job.state;
+        let next = incomplete_replicas.find_next_replica(cursor.as_ref());
+        *cursor = next.as_ref().map(|(repository, _)| repository.clone());
+        let Some((repository, merge_count)) = next else {
+            return Ok(NextStep::After(FULL_DISK_RETRY_DELAY));
+        };
+        let available_bytes = self.context.storage.get_disk_space().available_bytes;
+        match self.complete_replica(&repository, failures.allows_fetch(&repository, available_bytes)).await {
+            Ok(true) => {
+                incomplete_replicas.remove_replica(&repository, merge_count);
+                failures.0.remove(&repository);
+                return Ok(NextStep::Immediately);
             }
-            tokio::time::sleep(INCOMPLETE_REPLICA_PAUSE).await;
+            Ok(false) => {}
+            Err(error) if is_storage_full(&*error) => {
+                failures.0.insert(repository, (Instant::now(), available_bytes));
+            }
+            Err(error) => return Err(format!("repository={repository:?}: {error}").into()),
         }
+        Ok(NextStep::After(INCOMPLETE_REPLICA_PAUSE))
     }
 
     /// Returns whether the replica has the objects of all merges that preceded the call.

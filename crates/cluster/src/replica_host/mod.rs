@@ -69,10 +69,15 @@ impl ReplicaHost {
             waiting_frames: Arc::new(Semaphore::new(frames::MAX_WAITING_FRAME_COUNT)),
         }
     }
+}
 
-    pub fn start_tasks(self: &Arc<Self>) -> io::Result<()> {
-        self.context.spawn_task(self.clone().run_eviction());
-        self.context.spawn_task(self.clone().run_completions());
-        self.start_timer()
-    }
+pub(crate) fn start_jobs(replicas: &Arc<ReplicaHost>) -> io::Result<()> {
+    let context = &replicas.context;
+    context.spawn_job(table::REPLICA_EVICTION_JOB, replicas, ReplicaHost::run_eviction);
+    context.spawn_job(
+        incomplete_replicas::REPLICA_COMPLETION_JOB,
+        replicas,
+        ReplicaHost::complete_next_replica,
+    );
+    replicas.start_timer()
 }

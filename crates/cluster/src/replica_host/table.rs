@@ -21,6 +21,7 @@ use super::large_messages::SendQueues;
 use super::revocation::Confirmation;
 use crate::admission::Admission;
 use crate::environment::BlockingPool;
+use crate::job::{Job, JobResult, JobSpec, NextStep};
 use crate::object_transfer::TransferTarget;
 use crate::object_transfer::insertion_gate::update_insertion_gate;
 use crate::rpc::RpcResult;
@@ -38,6 +39,8 @@ const EVICTION_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_IDLE_PASSES: u32 = 120;
 /// With more replicas in memory than this, two idle passes are enough for a small replica.
 const MAX_RESIDENT_COUNT: usize = 8192;
+pub(super) const REPLICA_EVICTION_JOB: JobSpec =
+    JobSpec::new("replica_eviction").with_start_delay(EVICTION_INTERVAL);
 
 /// One repository in memory. A handle from [`ReplicaHost::open_replica`] is loaded, and is not evicted.
 pub(crate) struct ReplicaHandle {
@@ -255,24 +258,22 @@ impl ReplicaHost {
         }
     }
 
-    pub(super) async fn run_eviction(self: Arc<Self>) {
-        loop {
-            tokio::time::sleep(EVICTION_INTERVAL).await;
-            if self.transfer.object_cache.get_base_pack_bytes() > 0 {
-                let replicas = self.clone();
-                self.context
-                    .run_blocking(move || {
-                        replicas.transfer.object_cache.remove_idle_base_packs(MAX_BASE_PACK_IDLE_TIME)
-                    })
-                    .await;
-            }
-            let replica_count = self.table.count_replicas();
-            if replica_count > 0 {
-                let replicas = self.clone();
-                let evict = move || replicas.evict_idle_replicas(replica_count > MAX_RESIDENT_COUNT);
-                self.context.run_in_pool(BlockingPool::NormalPriority, evict).await;
-            }
+    pub(super) async fn run_eviction(self: &Arc<Self>, _: &mut Job) -> JobResult {
+        if self.transfer.object_cache.get_base_pack_bytes() > 0 {
+            let replicas = self.clone();
+            self.context
+                .run_blocking(move || {
+                    replicas.transfer.object_cache.remove_idle_base_packs(MAX_BASE_PACK_IDLE_TIME)
+                })
+                .await;
         }
+        let replica_count = self.table.count_replicas();
+        if replica_count > 0 {
+            let replicas = self.clone();
+            let evict = move || replicas.evict_idle_replicas(replica_count > MAX_RESIDENT_COUNT);
+            self.context.run_in_pool(BlockingPool::NormalPriority, evict).await;
+        }
+        Ok(NextStep::After(EVICTION_INTERVAL))
     }
 
     fn evict_idle_replicas(&self, exceeds_resident_limit: bool) {

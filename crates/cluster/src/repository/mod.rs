@@ -112,13 +112,12 @@ impl Repositories {
         let repository = name.map_or(Ok(RepositoryId::SYSTEM), |name| self.get_catalog_id(name))?;
         self.replicas.check_token(repository, credential.get_revocation_key()).await
     }
+}
 
-    pub(crate) fn start_tasks(self: &Arc<Self>) {
-        self.context.spawn_task(self.clone().run_audits());
-        self.context.spawn_task(self.clone().run_name_repairs());
-        self.context.spawn_task(self.collector.clone().run_packing());
-        self.context.spawn_task(self.collector.clone().run_damage_collections());
-        self.context.spawn_task(self.collector.clone().run_collections(self.clone()));
-        self.context.spawn_task(self.collector.clone().repeat_earlier_purges());
-    }
+pub(crate) fn start_jobs(repositories: &Arc<Repositories>) {
+    repositories.context.spawn_job(
+        catalog::name_repair::NAME_REPAIR_JOB,
+        repositories,
+        Repositories::repair_names,
+    );
 }

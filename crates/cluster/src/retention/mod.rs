@@ -18,6 +18,7 @@ pub(crate) use self::rules::{Observation, Observations, RunningTime};
 use crate::NodeContext;
 use crate::context::read_metadata;
 use crate::encoding::encode_value;
+use crate::job::{Job, JobResult, JobSpec, NextStep};
 
 /// The metadata key of the latest logged [`RunningTime`].
 const RUNNING_TIME_KEY: &[u8] = b"running_time";
@@ -25,6 +26,7 @@ const RUNNING_TIME_KEY: &[u8] = b"running_time";
 const MIN_LOG_INTERVAL: Duration = Duration::from_millis(500);
 /// A crash of an idle node loses at most this much running time, or half of its run.
 const MAX_LOG_INTERVAL: Duration = Duration::from_secs(10);
+const RUNNING_TIME_LOG_JOB: JobSpec = JobSpec::new("running_time_log");
 
 pub(crate) struct RunningClock {
     /// The running time at an instant of this process. Empty until the node knows of cluster version 7.
@@ -82,11 +84,13 @@ impl NodeContext {
     }
 
     /// Logs the running time of an idle node.
-    pub(crate) async fn run_running_time_log(self: Arc<Self>) {
-        loop {
-            self.log_running_time();
-            let elapsed = self.running_clock.origin.get().map(|(_, started_at)| started_at.elapsed());
-            tokio::time::sleep(elapsed.unwrap_or_default().clamp(MIN_LOG_INTERVAL, MAX_LOG_INTERVAL)).await;
-        }
+    async fn log_idle_running_time(self: &Arc<Self>, _: &mut Job) -> JobResult {
+        self.log_running_time();
+        let elapsed = self.running_clock.origin.get().map(|(_, started_at)| started_at.elapsed());
+        Ok(NextStep::After(elapsed.unwrap_or_default().clamp(MIN_LOG_INTERVAL, MAX_LOG_INTERVAL)))
     }
+}
+
+pub(crate) fn start_jobs(context: &Arc<NodeContext>) {
+    context.spawn_job(RUNNING_TIME_LOG_JOB, context, NodeContext::log_idle_running_time);
 }

@@ -28,3 +28,13 @@ pub(crate) fn add_routes(driver: &Arc<MembershipDriver>, router: &mut Router) {
     router.add_rpc::<version_6::ExportHistory>(driver);
     router.add_rpc::<version_6::ExportReceipts>(driver);
 }
+
+pub(crate) fn start_jobs(driver: &Arc<MembershipDriver>) {
+    let context = &driver.context;
+    context.spawn_job(seats::SEAT_COPY_JOB, driver, MembershipDriver::run_seat_tasks);
+    context.spawn_job(
+        removed_groups::REMOVED_GROUP_ERASURE_JOB,
+        driver,
+        MembershipDriver::poll_removed_groups,
+    );
+}

@@ -10,47 +10,21 @@ use std::time::Duration;
 
 use refquorum_membership::SeatTask;
 
-use crate::context::write_metadata;
-use crate::encoding::encode_value;
 use crate::environment::BlockingPool;
+use crate::job::{Job, JobResult, JobSpec, NextStep};
 use crate::membership::MembershipDriver;
 use crate::membership::removals::build_key;
 
-/// Exists once every removal has a record. Versions up to 0.4.0 wrote none.
-const COMPLETENESS_KEY: &[u8] = b"removed_groups_are_recorded";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_mins(1);
+pub(super) const REMOVED_GROUP_ERASURE_JOB: JobSpec = JobSpec::new("removed_group_erasure")
+    .with_start_delay(POLL_INTERVAL)
+    .with_retry(RETRY_DELAY, "cannot erase the bytes of the removed groups yet");
 
 impl MembershipDriver {
-    /// Records, once per storage, an unverified removal of each group that an earlier version may have removed.
-    async fn record_earlier_removals(&self) -> io::Result<()> {
-        let (view, storage) = (self.context.membership.get_view(), &self.context.storage);
-        if storage.get_metadata(COMPLETENESS_KEY)?.is_some() {
-            return Ok(());
-        }
-        // A new storage has no map yet.
-        for (group, _) in view.state.map.iter().flat_map(|map| map.iterate_groups()) {
-            if !view.state.occupancies.contains_key(&group) {
-                let removal = (group, !view.state.identity.storage_id);
-                storage.put_metadata(&build_key(&removal), Some(&encode_value(&removal)));
-            }
-        }
-        write_metadata(storage, COMPLETENESS_KEY, &true).await;
-        Ok(())
-    }
-
-    pub(crate) async fn run_removed_group_erasures(self: Arc<Self>) {
-        while let Err(error) = self.record_earlier_removals().await {
-            tracing::warn!(%error, "cannot record the earlier removals of groups yet");
-            tokio::time::sleep(RETRY_DELAY).await;
-        }
-        loop {
-            tokio::time::sleep(POLL_INTERVAL).await;
-            if let Err(error) = self.erase_removed_groups().await {
-                tracing::warn!(%error, "cannot erase the bytes of the removed groups yet");
-                tokio::time::sleep(RETRY_DELAY).await;
-            }
-        }
+    pub(super) async fn poll_removed_groups(self: &Arc<Self>, _: &mut Job) -> JobResult {
+        self.erase_removed_groups().await?;
+        Ok(NextStep::After(POLL_INTERVAL))
     }
 
     async fn erase_removed_groups(&self) -> io::Result<()> {

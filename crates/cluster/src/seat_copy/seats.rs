@@ -11,6 +11,7 @@ use refquorum_types::GroupId;
 use tokio::time::Instant;
 
 use crate::data_directory::list_quarantine_directories;
+use crate::job::{Job, JobResult, JobSpec};
 use crate::membership::MembershipDriver;
 use crate::rpc::RpcResult;
 
@@ -27,10 +28,11 @@ const MISSING_REPOSITORY_RETRY_DELAY: Duration = Duration::from_secs(2);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 /// Damaged contents are deleted before the end of the rebuild if less than this part of the disk is free.
 const MIN_FREE_SPACE_DIVISOR: u64 = 4;
+pub(super) const SEAT_COPY_JOB: JobSpec = JobSpec::new("seat_copy");
 
 impl MembershipDriver {
     /// Runs at most one task per group at a time, so that a removal never overlaps a copy.
-    pub(crate) async fn run_seat_tasks(self: Arc<Self>) {
+    pub(super) async fn run_seat_tasks(self: &Arc<Self>, job: &mut Job) -> JobResult {
         let membership = &self.context.membership;
         let mut view_changes = membership.view_changes.subscribe();
         let mut tasks = FuturesUnordered::new();
@@ -74,26 +76,27 @@ impl MembershipDriver {
                 drop(self.context.run_blocking(move || driver.delete_quarantine()));
             }
             tokio::select! {
-                biased;
-                Some((group, result)) = tasks.next() => match result {
-                    Ok(()) => {
-                        blocked_groups.remove(&group);
-                        failing_since.remove(&group);
-                    }
-                    Err(error) => {
-                        let is_partial = view.partial_groups.contains_group(group);
-                        let delay = if is_partial { MISSING_REPOSITORY_RETRY_DELAY } else { RETRY_DELAY };
-                        blocked_groups.insert(group, Some(Instant::now() + delay));
-                        let failed_at = *failing_since.entry(group).or_insert_with(Instant::now);
-                        if warned_at.max(failed_at).elapsed() >= WARNING_INTERVAL {
-                            tracing::warn!(group = group.0, %error, "cannot copy or remove a seat yet");
-                            warned_at = Instant::now();
+                            biased;
+                            Some((group, result)) = tasks.next() => match result {
+                                Ok(()) => {
+                                    blocked_groups.remove(&group);
+                                    failing_since.remove(&group);
+                                }
+                                Err(error) => {
+                                    job.count_failure();
+            let is_partial = view.partial_groups.contains_group(group);
+                                    let delay = if is_partial { MISSING_REPOSITORY_RETRY_DELAY } else { RETRY_DELAY };
+                                    blocked_groups.insert(group, Some(Instant::now() + delay));
+                                    let failed_at = *failing_since.entry(group).or_insert_with(Instant::now);
+                                    if warned_at.max(failed_at).elapsed() >= WARNING_INTERVAL {
+                                        tracing::warn!(group = group.0, %error, "cannot copy or remove a seat yet");
+                                        warned_at = Instant::now();
+                                    }
+                                }
+                            },
+                            _ = view_changes.changed() => {}
+                            () = tokio::time::sleep(POLL_INTERVAL), if !is_idle => {}
                         }
-                    }
-                },
-                _ = view_changes.changed() => {}
-                () = tokio::time::sleep(POLL_INTERVAL), if !is_idle => {}
-            }
         }
     }
 

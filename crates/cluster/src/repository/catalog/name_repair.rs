@@ -19,6 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::build_contention_error;
 use super::resolution::{FreeName, ObservedRoot};
 use crate::encoding::{decode_value, encode_value};
+use crate::job::{Job, JobResult, JobSpec, NextStep};
 use crate::tables::registers::catalog::{
     CatalogEntry, MutableSettings, ROOT_NAME, RepositoryState, Root, RootRecord,
 };
@@ -34,6 +35,7 @@ const PAGE_LENGTH: usize = 512;
 const MAX_STEM_LENGTH: usize = 72;
 /// Only the entry has the default branch of a repository whose root has no record.
 const SUBSTITUTE_DEFAULT_BRANCH: &str = "refs/heads/main";
+pub(crate) const NAME_REPAIR_JOB: JobSpec = JobSpec::new("name_repair");
 
 /// Returns the groups in which the node votes, and whose names it has not checked since the latest recovery.
 pub(crate) fn list_unchecked_groups(storage: &Storage, view: &View) -> io::Result<Vec<GroupId>> {
@@ -107,25 +109,26 @@ fn build_substitute_name(entry: &CatalogEntry) -> RepositoryName {
 type Progress = BTreeSet<(Option<Epoch>, RepositoryId)>;
 
 impl Repositories {
-    pub(crate) async fn run_name_repairs(self: Arc<Self>) {
-        let (mut checked_revision, mut progress) = (None, Progress::default());
-        loop {
-            let mut delay = POLL_INTERVAL.end;
-            let view = self.context.membership.get_view();
-            if view.recovery_epoch.is_some() && checked_revision != Some(view.revision) {
-                delay = self.context.create_generator().random_range(POLL_INTERVAL);
-                let check_names = async {
-                    self.repair_groups(&view, &mut progress).await?;
-                    // Afterwards, a purge or undeletion through this node does not depend on unrelated groups.
-                    self.confirm_name_check().await
-                };
-                match check_names.await {
-                    Ok(_) => (checked_revision, progress) = (Some(view.revision), Progress::default()),
-                    Err(error) => tracing::info!(%error, "cannot check the names of all repositories yet"),
+    pub(crate) async fn repair_names(self: &Arc<Self>, job: &mut Job<(Option<u64>, Progress)>) -> JobResult {
+        let (checked_revision, progress) = &mut job.state;
+        let mut delay = POLL_INTERVAL.end;
+        let view = self.context.membership.get_view();
+        if view.recovery_epoch.is_some() && *checked_revision != Some(view.revision) {
+            delay = self.context.create_generator().random_range(POLL_INTERVAL);
+            let check_names = async {
+                self.repair_groups(&view, progress).await?;
+                // Afterwards, a purge or undeletion through this node does not depend on unrelated groups.
+                self.confirm_name_check().await
+            };
+            match check_names.await {
+                Ok(_) => job.state = (Some(view.revision), Progress::default()),
+                Err(error) => {
+                    job.count_failure();
+                    tracing::info!(%error, "cannot check the names of all repositories yet");
                 }
             }
-            tokio::time::sleep(delay).await;
         }
+        Ok(NextStep::After(delay))
     }
 
     async fn repair_groups(self: &Arc<Self>, view: &Arc<View>, progress: &mut Progress) -> Result<()> {
