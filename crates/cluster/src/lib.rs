@@ -54,12 +54,12 @@ pub use membership::{
 pub use node::Cluster;
 pub use object_transfer::attachment::MAX_INLINE_PACK_SIZE;
 pub use object_transfer::repair::wait_for_index_damage;
-pub use proxy::{Forwarded, Proxy, ProxyHandler, ProxyLimit, UnclaimedWrite};
+pub use proxy::{Forwarded, Proxy, ProxyHandler, ProxyLimit, UndeclaredWrite};
 pub use recovery::command::RecoveryReport;
 pub use recovery::unreadable_refs::{RelatedRef, UnreadableRef};
 pub use refquorum_replication::Selector;
 pub use refquorum_storage::Pin;
-pub use replica_host::claims::ProxiedWrite;
+pub use replica_host::intents::ProxiedWrite;
 pub use repository::audit::UnclonableRef;
 pub use repository::{
     ConfirmedRepository, HistoryCursor, HistoryPage, PurgeScope, ReceivedTip, RefChange, RefError,

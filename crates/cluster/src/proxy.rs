@@ -1,7 +1,7 @@
 //! Proxies client requests between nodes.
 //!
 //! A replica that has just stopped must not hold a request until its heartbeats are missed. So a slow request
-//! makes the sender probe the replica, and move on if it is silent. `claims.rs` makes that safe for a write.
+//! makes the sender probe the replica, and move on if it is silent. `intents.rs` makes that safe for a write.
 
 use std::sync::{Arc, OnceLock};
 
@@ -14,7 +14,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::environment::Executor;
 use crate::object_transfer::ObjectTransfer;
-use crate::replica_host::claims::Claims;
+use crate::replica_host::intents::Intents;
 use crate::{Error, NodeContext, ProxiedWrite, Result};
 
 /// Marks a proxied write, and identifies the sender's attempt.
@@ -48,9 +48,9 @@ impl ProxyLimit {
     }
 }
 
-/// The extension of a write whose receiver claims no transaction. Without a response, its outcome is unknown.
+/// The extension of a write whose receiver declares no transaction. Without a response, its outcome is unknown.
 #[derive(Clone, Copy)]
-pub struct UnclaimedWrite;
+pub struct UndeclaredWrite;
 
 /// Serves the client requests that peers have proxied.
 pub trait ProxyHandler: Send + Sync {
@@ -73,17 +73,17 @@ fn parse_header<T: std::str::FromStr>(request: &Request<Body>, name: HeaderName)
 
 pub struct Proxy {
     context: Arc<NodeContext>,
-    claims: Arc<Claims>,
+    intents: Arc<Intents>,
     transfer: Arc<ObjectTransfer>,
     handler: OnceLock<Box<dyn ProxyHandler>>,
     limit: ProxyLimit,
 }
 
 impl Proxy {
-    pub(crate) fn new(claims: Arc<Claims>, transfer: Arc<ObjectTransfer>) -> Self {
+    pub(crate) fn new(intents: Arc<Intents>, transfer: Arc<ObjectTransfer>) -> Self {
         Self {
-            context: claims.context.clone(),
-            claims,
+            context: intents.context.clone(),
+            intents,
             transfer,
             handler: OnceLock::new(),
             limit: ProxyLimit::new(MAX_PROXIED_COUNT, "requests"),
@@ -143,11 +143,11 @@ impl Proxy {
             return Err(Error::NoQuorum(format!("the replica on node {node} has low disk space")));
         }
         let _permit = self.limit.take_permit()?;
-        let is_unclaimed = request.extensions().get::<UnclaimedWrite>().is_some();
+        let is_undeclared = request.extensions().get::<UndeclaredWrite>().is_some();
         self.context.counters.forwarded_requests.inc();
         request.extensions_mut().insert(ProxiedRequest);
         request.headers_mut().insert(HOP_COUNT_HEADER, HeaderValue::from(u16::from(hop_count) + 1));
-        let attempt = is_write.then(|| self.claims.start_attempt(request.extensions_mut().remove()));
+        let attempt = is_write.then(|| self.intents.start_attempt(request.extensions_mut().remove()));
         if let Some(attempt) = &attempt {
             request.headers_mut().insert(ATTEMPT_HEADER, attempt.id.into());
         }
@@ -165,13 +165,13 @@ impl Proxy {
                 format!("the disk of node {node} is stalled")
             }
         };
-        if is_unclaimed {
+        if is_undeclared {
             return Err(Error::OutcomeUnknown(reason));
         }
-        // A replica claims a transaction only after its previous one has failed, so at most one commits.
-        for claim in attempt.map(|attempt| attempt.end_attempt()).unwrap_or_default().iter().rev() {
-            if Box::pin(self.claims.settle_claim(claim, node)).await? {
-                return Ok(Forwarded::Committed(claim.list_ref_writes()));
+        // A replica declares a transaction only after its previous one has failed, so at most one commits.
+        for intent in attempt.map(|attempt| attempt.end_attempt()).unwrap_or_default().iter().rev() {
+            if Box::pin(self.intents.settle_intent(intent, node)).await? {
+                return Ok(Forwarded::Committed(intent.list_ref_writes()));
             }
         }
         Err(Error::NoQuorum(reason))

@@ -33,7 +33,7 @@ pub use report::{PeerObserver, Report, ReportClass};
 pub use restart::{RestartPlan, RestartPromise, RestartState};
 pub use revocation::Revocations;
 pub use seats::{CopyKind, CopyTask, SeatTask};
-pub use sources::{SourceClaim, SourceRole, Sources};
+pub use sources::{SourceAssumption, SourceRole, Sources};
 pub use state::{Identity, Occupancy, Phase, State};
 pub use update::StateUpdate;
 pub use versions::{UpgradeBlocker, Versions};

@@ -20,7 +20,7 @@ pub enum SourceRole {
 
 /// What the caller of an export assumes about its source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SourceClaim {
+pub struct SourceAssumption {
     pub group: GroupId,
     cluster_id: u64,
     generation: u64,
@@ -31,7 +31,7 @@ pub struct SourceClaim {
     role: SourceRole,
 }
 
-impl SourceClaim {
+impl SourceAssumption {
     /// Runs on the source, before and after it reads its data. Returns the occupancy to which that data belongs.
     /// With `None`, the source must export nothing.
     pub fn check_source<'a>(&self, view: &'a View, caller: NodeId) -> Result<Option<&'a Occupancy>> {
@@ -70,14 +70,14 @@ impl SourceClaim {
 pub struct Sources {
     pub role: SourceRole,
     /// Never includes this node.
-    pub claims: Vec<(NodeId, SourceClaim)>,
+    pub assumptions: Vec<(NodeId, SourceAssumption)>,
     group: GroupId,
 }
 
 impl Sources {
     /// Returns whether the merge reaches every acknowledged update of `repository`, or with `None` of every
-    /// repository that is missing nowhere. `occupancies` has the result of each claim's check, and `view` a map that
-    /// is at least as new as those of the sources.
+    /// repository that is missing nowhere. `occupancies` has the result of each assumption's check, and `view` a map
+    /// that is at least as new as those of the sources.
     pub fn is_sufficient(
         &self,
         view: &View,
@@ -85,7 +85,7 @@ impl Sources {
         repository: Option<&RepositoryId>,
     ) -> bool {
         let Some(map) = &view.state.map else { return false };
-        let nodes = self.claims.iter().map(|(node, _)| *node);
+        let nodes = self.assumptions.iter().map(|(node, _)| *node);
         let own = view.state.get_mergeable_occupancy(self.group).filter(|_| self.role == SourceRole::Member);
         let holders: BTreeMap<NodeId, &Occupancy> =
             (nodes.clone().zip(occupancies.iter().map(Option::as_ref)))
@@ -172,11 +172,11 @@ impl View {
         let since_epoch = (task.kind != CopyKind::FirstPass).then_some(task.result.since_epoch);
         let build_sources = |role, nodes: &[NodeId]| {
             let (cluster_id, generation) = (map.cluster_id, task.result.generation);
-            let claims = nodes.iter().map(|&node| {
+            let assumptions = nodes.iter().map(|&node| {
                 let source_epoch = self.find_since_epoch(group, node);
-                (node, SourceClaim { group, cluster_id, generation, since_epoch, source_epoch, role })
+                (node, SourceAssumption { group, cluster_id, generation, since_epoch, source_epoch, role })
             });
-            Sources { role, claims: claims.collect(), group }
+            Sources { role, assumptions: assumptions.collect(), group }
         };
         let select_members = || {
             let (mut reachable, unreachable): (Vec<_>, Vec<_>) =

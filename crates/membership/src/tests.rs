@@ -144,8 +144,8 @@ impl Cluster {
         let SeatTask::Copy(task) = view.select_task(self, SYSTEM_GROUP)? else { return None };
         let voters = self.list_running_names().into_iter().filter(|name| self.is_voting(name));
         let sources = view.select_sources(self, &task, &voters.map(NodeId::from_name).collect::<Vec<_>>())?;
-        let occupancies = sources.claims.iter().map(|(node, claim)| {
-            claim
+        let occupancies = sources.assumptions.iter().map(|(node, assumption)| {
+            assumption
                 .check_source(&self.build_view(self.get_name(*node)), NodeId::from_name(name))
                 .unwrap()
                 .cloned()

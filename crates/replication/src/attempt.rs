@@ -41,9 +41,10 @@ impl<H: Host> Replica<H> {
             return None;
         }
         proposal.attempt_count += 1;
-        // Only a Prepare after a purge proves that the registers hold no value that the purge has removed.
-        proposal.purge_count = self.host.get_purge_count();
-        self.held_ballots.observe_purge_count(proposal.purge_count, self.host.get_ballot_clock().get_round());
+        // Only a Prepare after a truncation proves that the registers hold no value that the truncation has removed.
+        proposal.truncation_count = self.host.get_truncation_count();
+        self.held_ballots
+            .observe_truncation_count(proposal.truncation_count, self.host.get_ballot_clock().get_round());
         if proposal.priority == Priority::Normal && proposal.needs_lock() && proposal.transaction.is_none() {
             if let Some(prepared) = self.find_held_ballot(&proposal.names) {
                 self.held_ballots.remove_ballot(&prepared);
@@ -178,7 +179,7 @@ impl<H: Host> Replica<H> {
                 Some(transaction)
             }
             Goal::Settle(transaction, _) => build_no_op(&transaction.writes[0].name),
-            Goal::Purge(name) => build_no_op(name),
+            Goal::Vacuum(name) => build_no_op(name),
             Goal::Hold => None,
         }
     }
@@ -212,7 +213,7 @@ impl<H: Host> Replica<H> {
             _ => Bytes::new(),
         };
         let broadcast = !self.has_near_majority();
-        let accept_time = self.host.get_accept_time(proposal.purge_count);
+        let accept_time = self.host.get_accept_time(proposal.truncation_count);
         let message = Message::Accept { vote: Vote { ballot, transaction, accept_time }, broadcast };
         self.send_with_attachment(&self.list_nodes(), message, attachment);
     }

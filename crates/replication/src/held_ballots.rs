@@ -19,7 +19,7 @@ pub(crate) struct PreparedBallot {
 pub(crate) struct HeldBallots {
     by_name: NameMap<(Ballot, Timestamp)>,
     max_discarded_round: u64,
-    purge_count: u128,
+    truncation_count: u128,
 }
 
 impl HeldBallots {
@@ -32,10 +32,10 @@ impl HeldBallots {
         self.max_discarded_round = self.max_discarded_round.max(max_round);
     }
 
-    /// Discards the ballots up to `current_round` if `purge_count` has risen since the last call.
-    pub fn observe_purge_count(&mut self, purge_count: u128, current_round: u64) {
-        if purge_count > self.purge_count {
-            self.purge_count = purge_count;
+    /// Discards the ballots up to `current_round` if `truncation_count` has risen since the last call.
+    pub fn observe_truncation_count(&mut self, truncation_count: u128, current_round: u64) {
+        if truncation_count > self.truncation_count {
+            self.truncation_count = truncation_count;
             self.discard_rounds(current_round);
         }
     }

@@ -94,13 +94,13 @@ pub trait Host {
         Duration::ZERO
     }
 
-    /// Returns the highest known [`AcceptTime::purge_count`]. The registers may be older than that purge.
-    fn get_purge_count(&self) -> u128 {
+    /// Returns the highest known [`AcceptTime::truncation_count`]. The registers may be older than that truncation.
+    fn get_truncation_count(&self) -> u128 {
         0
     }
 
-    /// Returns the time of a new Accept whose ballot was prepared after `purge_count` was known.
-    fn get_accept_time(&self, _purge_count: u128) -> Option<AcceptTime> {
+    /// Returns the time of a new Accept whose ballot was prepared after `truncation_count` was known.
+    fn get_accept_time(&self, _truncation_count: u128) -> Option<AcceptTime> {
         None
     }
 

@@ -147,7 +147,7 @@ impl<H: Host> Replica<H> {
         self.prune_missing_registers(&names);
         self.reads.should_check_blocked = true;
         if applied_id.is_some() {
-            self.purge_early(&deleted_names);
+            self.vacuum_early(&deleted_names);
         } else {
             self.clear_resolved_divergence();
         }

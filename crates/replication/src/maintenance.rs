@@ -1,4 +1,4 @@
-//! Background work that keeps a replica's state bounded: settling, expiry and the purge of tombstones.
+//! Background work that keeps a replica's state bounded: settling, expiry and the vacuum of tombstones.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,8 +12,8 @@ use crate::{Host, MAX_SMALL_WEIGHT, Priority, Replica, Transaction};
 
 /// Limits the settling proposals, which would otherwise multiply the load of an overloaded cluster.
 const MAX_SETTLE_COUNT: usize = 32;
-/// An early purge considers a directory of up to this multiple of `min_purge_count` registers.
-const EARLY_PURGE_SIZE_FACTOR: usize = 8;
+/// An early vacuum considers a directory of up to this multiple of `min_vacuum_count` registers.
+const EARLY_VACUUM_SIZE_FACTOR: usize = 8;
 
 impl<H: Host> Replica<H> {
     pub(crate) fn schedule_maintenance(&mut self) {
@@ -28,7 +28,7 @@ impl<H: Host> Replica<H> {
             && self.promises.is_empty()
             && self.held_ballots.is_empty());
         if self.own_seat.is_some()
-            && (has_transient_state || self.catch_up.has_unstored_cursors() || self.needs_purge())
+            && (has_transient_state || self.catch_up.has_unstored_cursors() || self.needs_vacuum())
         {
             self.maintenance_at = Some(self.now + self.settings.maintenance_interval);
         }
@@ -67,8 +67,8 @@ impl<H: Host> Replica<H> {
                 self.pending.remove_transaction(transaction.id);
             }
         }
-        self.has_rejected_growth &= self.needs_purge();
-        self.purge_tombstones();
+        self.has_rejected_growth &= self.needs_vacuum();
+        self.vacuum_tombstones();
     }
 
     /// Starts to settle a transaction that has been undecided for `timeout`, unless that is in progress.
@@ -111,7 +111,7 @@ impl<H: Host> Replica<H> {
         self.list_responsive_peers().iter().any(|(_, seat)| self.catch_up.peers[*seat].has_large_proposal)
     }
 
-    pub(crate) fn needs_purge(&self) -> bool {
+    pub(crate) fn needs_vacuum(&self) -> bool {
         let tombstone_count = self.committed.statistics.tombstone_count;
         let live_count = self.committed.registers.count_registers() - tombstone_count;
         let is_nearly_full = self.committed.statistics.size > self.settings.max_registers_size / 8 * 7;
@@ -120,23 +120,23 @@ impl<H: Host> Replica<H> {
             true => live_count / 16,
             false => live_count,
         };
-        tombstone_count > self.settings.min_purge_count.max(max_count)
+        tombstone_count > self.settings.min_vacuum_count.max(max_count)
     }
 
-    /// Returns whether `directory` is small and mostly tombstones, so that its purge is short.
-    pub(crate) fn allows_early_purge(&self, directory: &RefName) -> bool {
-        let max_count = EARLY_PURGE_SIZE_FACTOR * self.settings.min_purge_count;
+    /// Returns whether `directory` is small and mostly tombstones, so that its vacuum is short.
+    pub(crate) fn allows_early_vacuum(&self, directory: &RefName) -> bool {
+        let max_count = EARLY_VACUUM_SIZE_FACTOR * self.settings.min_vacuum_count;
         let (mut register_count, mut tombstone_count) = (0, 0);
         for (_, register) in self.committed.registers.iterate_descendants(directory).take(max_count) {
             register_count += 1;
             tombstone_count += usize::from(register.value.is_none());
         }
-        register_count < max_count && tombstone_count > self.settings.min_purge_count.max(register_count / 2)
+        register_count < max_count && tombstone_count > self.settings.min_vacuum_count.max(register_count / 2)
     }
 
-    /// Updates wait for a purge, so a replica whose majority is far away leaves it to a peer with a near
+    /// Updates wait for a vacuum, so a replica whose majority is far away leaves it to a peer with a near
     /// majority for longer, if there is one.
-    fn get_purge_odds(&self) -> u64 {
+    fn get_vacuum_odds(&self) -> u64 {
         let has_faster_peer = || {
             self.list_responsive_peers().iter().any(|(_, seat)| self.catch_up.peers[*seat].has_near_majority)
         };
@@ -148,28 +148,29 @@ impl<H: Host> Replica<H> {
     }
 
     /// Follows the deletion of `deleted_names`. Waiting for the maintenance, or for the tombstones to outnumber all
-    /// live refs, would make the purge and the wait of the updates longer.
-    pub(crate) fn purge_early(&mut self, deleted_names: &[RefName]) {
-        let min_count = self.settings.min_purge_count;
+    /// live refs, would make the vacuum and the wait of the updates longer.
+    pub(crate) fn vacuum_early(&mut self, deleted_names: &[RefName]) {
+        let min_count = self.settings.min_vacuum_count;
         let Some(name) = deleted_names.first() else { return };
         if self.own_seat.is_none() || self.committed.statistics.tombstone_count <= min_count {
             return;
         }
-        // The chance per tombstone is low, so that usually one replica starts the purge.
-        let odds = self.get_purge_odds() * min_count.div_ceil(2) as u64;
+        // The chance per tombstone is low, so that usually one replica starts the vacuum.
+        let odds = self.get_vacuum_odds() * min_count.div_ceil(2) as u64;
         if self.host.generate_random() % odds >= deleted_names.len() as u64 {
             return;
         }
         let directories: Vec<_> = iterate_ancestors(name.as_str()).map(RefName::from_trusted).collect();
-        if let Some(directory) = directories.into_iter().rfind(|directory| self.allows_early_purge(directory))
+        if let Some(directory) =
+            directories.into_iter().rfind(|directory| self.allows_early_vacuum(directory))
         {
-            self.start_purge(directory);
+            self.start_vacuum(directory);
         }
     }
 
-    /// Purges the deepest directory that holds most of the tombstones.
-    fn purge_tombstones(&mut self) {
-        if !self.needs_purge() || !self.host.generate_random().is_multiple_of(self.get_purge_odds()) {
+    /// Vacuums the deepest directory that holds most of the tombstones.
+    fn vacuum_tombstones(&mut self) {
+        if !self.needs_vacuum() || !self.host.generate_random().is_multiple_of(self.get_vacuum_odds()) {
             return;
         }
         let tombstones =
@@ -181,13 +182,13 @@ impl<H: Host> Replica<H> {
         else {
             return;
         };
-        self.start_purge(directory);
+        self.start_vacuum(directory);
     }
 
-    fn start_purge(&mut self, directory: RefName) {
+    fn start_vacuum(&mut self, directory: RefName) {
         let names = vec![directory.clone()];
-        if !self.proposals.iterate_overlapping(&names).any(|other| matches!(other.goal, Goal::Purge(_))) {
-            self.start_proposal(Goal::Purge(directory), names, Priority::Exclusive);
+        if !self.proposals.iterate_overlapping(&names).any(|other| matches!(other.goal, Goal::Vacuum(_))) {
+            self.start_proposal(Goal::Vacuum(directory), names, Priority::Exclusive);
         }
     }
 }

@@ -11,8 +11,9 @@ use crate::{Ballot, Divergence, Priority, Register, Sequence, Transaction, Trans
 /// Dates the values that a transaction replaces. Only the host interprets it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AcceptTime {
-    /// The purges of the whole history that the coordinator knew of before the Prepare of its ballot.
-    pub purge_count: u128,
+    /// The truncations of the whole history that the coordinator knew of before the Prepare of its ballot.
+    #[serde(rename = "purge_count")]
+    pub truncation_count: u128,
     pub unix_time: Duration,
 }
 

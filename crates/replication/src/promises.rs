@@ -111,7 +111,7 @@ impl Promises {
                 (now + protection * RESERVATION_FACTOR, Some(protection));
         }
         if priority == Priority::Exclusive {
-            // This promise implies the lower ones in its directory, which every later purge would scan again.
+            // This promise implies the lower ones in its directory, which every later vacuum would scan again.
             self.by_name.remove_descendants(name);
         }
         match self.by_name.get_value_mut(name) {

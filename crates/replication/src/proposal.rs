@@ -23,7 +23,7 @@ pub(crate) enum Goal<T> {
     /// Make an undecided transaction superseded, by committing it or a no-op. A caller may await its outcome.
     Settle(Arc<Transaction>, Option<T>),
     /// Commit a no-op on a directory name, which drops the tombstones in it.
-    Purge(RefName),
+    Vacuum(RefName),
     /// Hold a ballot for an expected update.
     Hold,
 }
@@ -72,8 +72,8 @@ pub(crate) struct Proposal<T> {
     pub settled_resolution: Option<Resolution>,
     pub has_lock: bool,
     pub attempt_count: u32,
-    /// The result of [`Host::get_purge_count`](crate::Host::get_purge_count) at the start of the attempt.
-    pub purge_count: u128,
+    /// The result of [`Host::get_truncation_count`](crate::Host::get_truncation_count) at the start of the attempt.
+    pub truncation_count: u128,
     /// The attempts that have ended with neither a majority nor a refusal.
     pub timeout_count: u32,
     /// The consecutive maintenance passes that found no responsive majority. Only large proposals count them.
@@ -113,9 +113,9 @@ impl<T> Proposal<T> {
         matches!(self.goal, Goal::Update { .. } | Goal::Settle(_, Some(_)))
     }
 
-    /// Updates and purges queue behind each other. The others must not delay an update.
+    /// Updates and vacuums queue behind each other. The others must not delay an update.
     pub fn needs_lock(&self) -> bool {
-        matches!(self.goal, Goal::Update { .. } | Goal::Delegated(_) | Goal::Purge(_))
+        matches!(self.goal, Goal::Update { .. } | Goal::Delegated(_) | Goal::Vacuum(_))
     }
 }
 

@@ -97,7 +97,7 @@ impl<H: Host> Replica<H> {
             settled_resolution: None,
             has_lock: false,
             attempt_count: 0,
-            purge_count: 0,
+            truncation_count: 0,
             timeout_count: 0,
             no_majority_pass_count: 0,
             refusers: SeatSet::default(),
@@ -373,11 +373,11 @@ impl<H: Host> Replica<H> {
             {
                 Some(UpdateOutcome::Committed)
             }
-            Goal::Purge(directory) if !self.needs_purge() && !self.allows_early_purge(directory) => {
+            Goal::Vacuum(directory) if !self.needs_vacuum() && !self.allows_early_vacuum(directory) => {
                 Some(UpdateOutcome::Committed)
             }
-            // Each Prepare of a purge makes every replica list the directory, and would undo the other's attempt.
-            Goal::Purge(_)
+            // Each Prepare of a vacuum makes every replica list the directory, and would undo the other's attempt.
+            Goal::Vacuum(_)
                 if matches!(proposal.phase, Phase::Queued | Phase::Backoff)
                     && self.promises.protects_other_proposer(
                         &proposal.names,

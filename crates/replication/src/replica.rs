@@ -54,7 +54,7 @@ pub struct Replica<H: Host> {
     pub(crate) reads: Reads<H::ReadToken>,
     pub(crate) catch_up: CatchUp,
     pub(crate) maintenance_at: Option<Timestamp>,
-    /// Set if the size limit has rejected an update since the last maintenance that found no purge necessary.
+    /// Set if the size limit has rejected an update since the last maintenance that found no vacuum necessary.
     pub(crate) has_rejected_growth: bool,
     /// At least the sequence of every register and vote.
     pub(crate) latest_sequence: Sequence,

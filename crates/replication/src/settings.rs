@@ -44,9 +44,9 @@ pub struct Settings {
     pub max_inline_weight: usize,
     /// Interval of the maintenance pass, while the replica has transient state.
     pub maintenance_interval: Duration,
-    /// Tombstones are purged when they outnumber both this count and the live refs, in the repository or in a
+    /// Tombstones are vacuumed when they outnumber both this count and the live refs, in the repository or in a
     /// small directory. At least 1.
-    pub min_purge_count: usize,
+    pub min_vacuum_count: usize,
     /// Limit on the estimated encoded size of all registers.
     pub max_registers_size: usize,
 }
@@ -74,7 +74,7 @@ impl Default for Settings {
             commit_retention: Duration::from_secs(5),
             max_inline_weight: crate::weight::MAX_SMALL_WEIGHT,
             maintenance_interval: Duration::from_secs(1),
-            min_purge_count: 2048,
+            min_vacuum_count: 2048,
             max_registers_size: 192 << 20,
         }
     }

@@ -48,12 +48,12 @@ impl<H: Host> Replica<H> {
         self.committed.statistics.size
     }
 
-    /// Returns the size of the permanent internal records, and of the tombstones if they are too few for a purge.
+    /// Returns the size of the permanent internal records, and of the tombstones if they are too few for a vacuum.
     fn compute_overhead_size(&self) -> usize {
         let statistics = &self.committed.statistics;
-        let allows_purge = statistics.tombstone_count > self.settings.min_purge_count;
+        let allows_vacuum = statistics.tombstone_count > self.settings.min_vacuum_count;
         statistics.data_size.min(MAX_PERMANENT_DATA_SIZE)
-            + if allows_purge { 0 } else { statistics.tombstone_size }
+            + if allows_vacuum { 0 } else { statistics.tombstone_size }
     }
 
     /// Returns the growth of `request`. Rejects the commands that enlarge their registers, if together with the

@@ -25,7 +25,7 @@ pub struct Write {
 /// An atomic change that is valid for exactly one state of the registers that overlap its writes.
 ///
 /// A write also covers its directory: live descendants move to the new version, and tombstones there
-/// are dropped. A no-op write of a directory name is therefore a purge of its tombstones.
+/// are dropped. A no-op write of a directory name is therefore a vacuum of its tombstones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transaction {
     pub id: TransactionId,
@@ -191,8 +191,8 @@ mod tests {
         let transaction = build_transaction(1, "a/b", true, &registers);
         let sibling_id = apply_write(&mut registers, 2, "a/c", true);
         assert_eq!(transaction.find_resolution(&registers, Some(sibling_id)), None);
-        let purge_id = apply_write(&mut registers, 3, "a", false);
-        assert_eq!(transaction.find_resolution(&registers, Some(purge_id)), Some(Resolution::NotApplied));
+        let vacuum_id = apply_write(&mut registers, 3, "a", false);
+        assert_eq!(transaction.find_resolution(&registers, Some(vacuum_id)), Some(Resolution::NotApplied));
         assert_eq!(transaction.find_resolution(&registers, None), Some(Resolution::Unknown));
     }
 }

@@ -95,9 +95,9 @@ impl<H: Host> Replica<H> {
         }
     }
 
-    /// Returns the weight of the purge that [`Self::handle_timeout`] may start.
+    /// Returns the weight of the vacuum that [`Self::handle_timeout`] may start.
     pub fn estimate_timeout_weight(&self) -> usize {
-        if self.needs_purge() { self.committed.get_weight() } else { 0 }
+        if self.needs_vacuum() { self.committed.get_weight() } else { 0 }
     }
 }
 

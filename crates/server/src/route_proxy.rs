@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use http::{Request, StatusCode};
-use refquorum_cluster::{Error as ClusterError, Forwarded, ProxyLimit, UnclaimedWrite};
+use refquorum_cluster::{Error as ClusterError, Forwarded, ProxyLimit, UndeclaredWrite};
 use refquorum_transport::ShortRequest;
 use refquorum_transport::body::create_full_body;
 use refquorum_types::NodeId;
@@ -79,7 +79,7 @@ pub(crate) async fn forward_route(call: &Call<'_>, nodes: &[NodeId], route: Rout
         if is_ref_read(call, route) {
             request.extensions_mut().insert(ShortRequest);
         } else if matches!(route, Route::Admin(_)) && route.is_write() {
-            request.extensions_mut().insert(UnclaimedWrite);
+            request.extensions_mut().insert(UndeclaredWrite);
         }
         Ok(request)
     };

@@ -42,7 +42,7 @@ pub(crate) fn run_divergences(simulation: &mut Simulation) -> Result<(), Violati
             Violation(format!("{violation} after {trigger:?}, is_atomic={is_atomic}"))
         })?;
     }
-    Simulation::new(simulation.scenario.clone(), 0, simulation.is_traced).run_divergence_after_purge()
+    Simulation::new(simulation.scenario.clone(), 0, simulation.is_traced).run_divergence_after_vacuum()
 }
 
 impl Simulation {
@@ -194,8 +194,8 @@ impl Simulation {
     }
 
     /// Both sides apply one push of `refs/a/b` and `refs/e`. `refs/a/b` then gets its next version from a push on
-    /// [`KEPT_NODE`], and from a tombstone purge of `refs/a` in a seat copy. The first push is not discarded.
-    fn run_divergence_after_purge(&mut self) -> Result<(), Violation> {
+    /// [`KEPT_NODE`], and from a tombstone vacuum of `refs/a` in a seat copy. The first push is not discarded.
+    fn run_divergence_after_vacuum(&mut self) -> Result<(), Violation> {
         let [directory, diverged_name, companion_name] =
             ["refs/a", "refs/a/b", "refs/e"].map(RefName::from_trusted);
         let id = self.start_push(KEPT_NODE, &[diverged_name.as_str(), companion_name.as_str()]);
@@ -216,12 +216,12 @@ impl Simulation {
             Divergence { name: diverged_name, version, transactions: [transaction, copied.transaction] };
         self.checker.is_model_void = true;
         self.call_replica(KEPT_NODE, |replica| replica.report_divergence(divergence));
-        let mut purged_copy = copy.clone();
+        let mut vacuumed_copy = copy.clone();
         let transaction = TransactionId { proposer: transaction.proposer + 1, ..transaction };
-        purged_copy.registers.insert(0, (directory, Register { version, value: None, transaction }));
+        vacuumed_copy.registers.insert(0, (directory, Register { version, value: None, transaction }));
 
         // Without the directory register, the first push itself has written the diverged version.
-        for (copy, expected) in [(copy, vec![companion_name]), (purged_copy, vec![])] {
+        for (copy, expected) in [(copy, vec![companion_name]), (vacuumed_copy, vec![])] {
             let writes = self.call_replica(KEPT_NODE, |replica| replica.list_discarded_writes(&[copy], &[]));
             let actual: Vec<_> = writes.into_iter().map(|write| write.name).collect();
             if actual != expected {

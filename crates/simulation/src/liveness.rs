@@ -130,7 +130,7 @@ impl Simulation {
 
     fn await_convergence(&mut self) -> Result<(), Violation> {
         let settings = self.scenario.settings.clone();
-        // A far replica starts a purge in one of 80 maintenance passes.
+        // A far replica starts a vacuum in one of 80 maintenance passes.
         for _ in 0..500 {
             if self.find_transient_state().is_none() {
                 return Ok(());
@@ -164,7 +164,7 @@ impl Simulation {
             }
             let live_count = NAMES.into_iter().filter(|name| registers.get_value(name).is_some()).count();
             let tombstone_count = image.registers.len() - live_count;
-            if tombstone_count > self.scenario.settings.min_purge_count.max(live_count) {
+            if tombstone_count > self.scenario.settings.min_vacuum_count.max(live_count) {
                 return Some(format!("n{node} keeps {tombstone_count} tombstones"));
             }
             digests.extend([replica.get_digest(), image.digest]);

@@ -112,7 +112,7 @@ fn generate_settings(random: &mut Random, is_arbitrary: bool) -> Settings {
         ballot_lifetime: scale(defaults.ballot_lifetime / 16),
         commit_retention: scale(defaults.commit_retention / 4),
         near_round_trip: Duration::from_millis(choose_value(random, &[0, 5, 5, 1000])),
-        min_purge_count: choose_value(random, &[1, 1, 2, 4096]),
+        min_vacuum_count: choose_value(random, &[1, 1, 2, 4096]),
         max_inline_weight: match divisor {
             4 => 0,
             64 => 3,

@@ -117,11 +117,11 @@ fn waits_beyond_the_request_timeout_for_a_long_write_of_the_root() {
 
 /// Clients create and delete refs, as reads make every node merge snapshots. No message is lost.
 #[test]
-fn has_no_unknown_outcome_beside_purges() {
+fn has_no_unknown_outcome_beside_vacuums() {
     let clients = [(0, "refs/a/b"), (2, "refs/a/c"), (3, "refs/d"), (FAR_NODE, "refs/e")];
     for seed in 0..20 {
         let mut scenario = Scenario::build_realistic();
-        scenario.settings = Settings { min_purge_count: 1, ..Settings::default() }.into();
+        scenario.settings = Settings { min_vacuum_count: 1, ..Settings::default() }.into();
         scenario.jitter_percent = 100;
         let simulation = &mut Simulation::new(scenario, seed, false);
         let mut ids = [None; 4];
@@ -138,6 +138,6 @@ fn has_no_unknown_outcome_beside_purges() {
             }
             simulation.advance_time(Duration::from_millis(1)).unwrap();
         }
-        assert!(simulation.get_registers(0).unwrap().get_version("refs") > 0, "seed={seed} has no purge");
+        assert!(simulation.get_registers(0).unwrap().get_version("refs") > 0, "seed={seed} has no vacuum");
     }
 }

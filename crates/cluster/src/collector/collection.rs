@@ -68,7 +68,7 @@ impl Collector {
             return Err(io::Error::other("not all replicas have reported which history entries they retain"));
         }
         if is_exhaustive {
-            self.release_purged_fallback_values(&handle.id).await?;
+            self.release_truncated_fallback_values(&handle.id).await?;
         }
         self.prune_receipt_archive(&handle.id, self.is_repository_deleted(&handle.id)).await?;
         self.prune_register_ages(&handle.id).await?;
@@ -228,7 +228,7 @@ mod tests {
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    async fn reports_an_unknown_outcome_if_a_collection_fails_after_its_purge() {
+    async fn reports_an_unknown_outcome_if_a_collection_fails_after_its_truncation() {
         let (nodes, name) = (TestNode::start_cluster().await, RepositoryName::parse_str("a/b").unwrap());
         let (repositories, default_branch) =
             (&nodes[0].cluster.repositories, RefName::from_trusted("refs/heads/main"));

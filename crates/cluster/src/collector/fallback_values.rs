@@ -13,9 +13,9 @@ use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::history::entries::{EarliestStart, HistoryEntry, decode_name, find_retained_entry};
 use crate::tables::history::fallback_values::{PAGE_SIZE, delete_fallback_value, visit_fallback_values};
 use crate::tables::registers::horizon::Horizon;
-use crate::tables::registers::version_horizon::{Purges, VersionHorizon};
+use crate::tables::registers::version_horizon::{Truncations, VersionHorizon};
 
-/// Asks for each entry whether the receiver's history has its value after the purges of the horizon.
+/// Asks for each entry whether the receiver's history has its value after the truncations of the horizon.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct FindRetainedValues {
     repository: RepositoryId,
@@ -35,10 +35,11 @@ impl Rpc for FindRetainedValues {
             (collector.context.storage.clone(), self);
         storage.wait_until_indexed(storage.get_last_position()).await;
         let find_values = move || {
-            let purges = Purges { horizon, versions };
+            let truncations = Truncations { horizon, versions };
             // A write of its directory may have raised the version of the value before its replacement.
             let is_retained = |(name, entry): (RefName, HistoryEntry)| {
-                Ok(find_retained_entry(&storage, &repository, &purges, &name, &entry, u64::MAX)?.is_some())
+                Ok(find_retained_entry(&storage, &repository, &truncations, &name, &entry, u64::MAX)?
+                    .is_some())
             };
             entries.into_iter().map(is_retained).collect::<io::Result<_>>()
         };
@@ -48,7 +49,7 @@ impl Rpc for FindRetainedValues {
 
 impl Collector {
     /// Deletes the values whose merge has expired, or all once the replica is complete. Returns the objects of the
-    /// unpurged ones, and adds those values to `earliest_start`. Blocks.
+    /// untruncated ones, and adds those values to `earliest_start`. Blocks.
     pub(crate) fn prune_fallback_values(
         &self,
         repository: &RepositoryId,
@@ -56,12 +57,13 @@ impl Collector {
         earliest_start: &mut EarliestStart,
     ) -> io::Result<Vec<ObjectId>> {
         let (storage, mut roots) = (&self.context.storage, Vec::new());
-        let purges = Purges::read_stored(storage, repository)?;
+        let truncations = Truncations::read_stored(storage, repository)?;
         visit_fallback_values(storage, repository, |value, batch| {
             if is_expired(&value.entry) || !self.context.incomplete_replicas.contains_replica(repository) {
                 delete_fallback_value(batch, &value.history_key);
             } else if let Some(oid) = value.get_root()
-                && !decode_name(&value.history_key).is_ok_and(|name| purges.is_purged(&name, &value.entry))
+                && !decode_name(&value.history_key)
+                    .is_ok_and(|name| truncations.is_truncated(&name, &value.entry))
             {
                 roots.push(oid);
                 earliest_start.add_entry(&value.entry);
@@ -72,7 +74,7 @@ impl Collector {
 
     /// Releases the objects of the values that no voter has in its history. A merge can follow the replacement of a
     /// value by any time, so its own time does not show whether an erasure covers the value.
-    pub(crate) async fn release_purged_fallback_values(
+    pub(crate) async fn release_truncated_fallback_values(
         self: &Arc<Self>,
         repository: &RepositoryId,
     ) -> io::Result<()> {
@@ -87,7 +89,7 @@ impl Collector {
             io::Result::Ok(values)
         };
         let mut values = self.context.run_blocking(list_values).await?;
-        let Purges { horizon, versions } = Purges::read_stored(storage, repository)?;
+        let Truncations { horizon, versions } = Truncations::read_stored(storage, repository)?;
         for page in values.chunks_mut(PAGE_SIZE) {
             let entries =
                 page.iter().map(|value| Ok((decode_name(&value.history_key)?, value.entry.clone())));

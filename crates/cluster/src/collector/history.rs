@@ -11,16 +11,16 @@ use super::Collector;
 use super::expiry::PruningScope;
 use crate::encoding::encode_value;
 use crate::tables::history::table::HistoryTable;
-use crate::tables::keys::COMPLETED_PURGE_KEY;
-use crate::tables::registers::version_horizon::Purges;
+use crate::tables::keys::COMPLETED_TRUNCATION_KEY;
+use crate::tables::registers::version_horizon::Truncations;
 
 /// The delay until a replica asks again for the entries that may be orphaned.
 const ORPHAN_RETRY_DELAY: Duration = Duration::from_mins(10);
 
 impl Collector {
-    /// A purge cannot name the entries that only a lagging replica or a restored disk has. After one, a replica
+    /// A truncation cannot name the entries that only a lagging replica or a restored disk has. After one, a replica
     /// therefore asks for all its entries: once, and in each collection with `is_explicit`. Returns false if it has kept
-    /// an entry that may be purged, because a voter did not answer.
+    /// an entry that may be truncated, because a voter did not answer.
     pub(crate) async fn expire_history(
         self: &Arc<Self>,
         repository: &RepositoryId,
@@ -32,10 +32,11 @@ impl Collector {
         }
         let storage = &self.context.storage;
         storage.wait_until_indexed(storage.get_last_position()).await;
-        let purge_id =
-            Purges::read_stored(storage, repository)?.get_partial_purge_id().map(|id| encode_value(&id));
-        let is_incomplete = storage.get_state(repository, COMPLETED_PURGE_KEY)? != purge_id;
-        let Some(purge_id) = purge_id.filter(|_| is_explicit || is_incomplete) else {
+        let truncation_id = Truncations::read_stored(storage, repository)?
+            .get_partial_truncation_id()
+            .map(|id| encode_value(&id));
+        let is_incomplete = storage.get_state(repository, COMPLETED_TRUNCATION_KEY)? != truncation_id;
+        let Some(truncation_id) = truncation_id.filter(|_| is_explicit || is_incomplete) else {
             return self
                 .prune_table(repository, &HistoryTable, retention, PruningScope::OverdueRows)
                 .await
@@ -46,7 +47,7 @@ impl Collector {
             self.schedule_collection(repository, self.context.get_system_time() + ORPHAN_RETRY_DELAY);
         } else if is_incomplete && self.context.membership.get_voting_seats(repository).is_some() {
             let mut batch = StateBatch::new();
-            batch.put_key(COMPLETED_PURGE_KEY, &purge_id);
+            batch.put_key(COMPLETED_TRUNCATION_KEY, &truncation_id);
             storage.append_batch(repository, batch);
         }
         Ok(!undecided.lacks_answers)

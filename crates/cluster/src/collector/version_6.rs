@@ -1,7 +1,7 @@
-//! Cluster version 6 expires entries by their dates, and finds those that only a failed vote keeps beyond a purge.
+//! Cluster version 6 expires entries by their dates, and finds those that only a failed vote keeps beyond a truncation.
 //!
 //! A lagging replica can vote after the replacement of a value, and its entry then has the time of that vote. Any three
-//! voters include a holder of each retained value, so an entry that three voters lack is purged.
+//! voters include a holder of each retained value, so an entry that three voters lack is truncated.
 
 use std::io;
 use std::sync::Arc;
@@ -19,11 +19,11 @@ use crate::tables::history::entries::{
 };
 use crate::tables::keys::HISTORY_PREFIX;
 use crate::tables::registers::horizon::Horizon;
-use crate::tables::registers::version_horizon::Purges;
+use crate::tables::registers::version_horizon::Truncations;
 
 const PAGE_SIZE: usize = 1024;
 
-/// Asks for each entry whether the receiver is beyond its version, and has no unpurged entry of that replacement.
+/// Asks for each entry whether the receiver is beyond its version, and has no untruncated entry of that replacement.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct FindAbsentEntries(RepositoryId, Vec<(RefName, HistoryEntry)>);
 
@@ -42,12 +42,13 @@ impl Rpc for FindAbsentEntries {
             })
             .await;
         context.storage.wait_until_indexed(position).await;
-        let (storage, purges) = (context.storage.clone(), Purges::from_registers(&registers)?);
+        let (storage, truncations) = (context.storage.clone(), Truncations::from_registers(&registers)?);
         let is_absent = move |(name, entry): (RefName, HistoryEntry)| {
             // A replica that applies the creation of a ref records the version before that of the transaction.
             let end_version = if entry.oid.is_some() { entry.version + 1 } else { u64::MAX };
             Ok(registers.get_version(name.as_str()) > entry.version
-                && find_retained_entry(&storage, &handle.id, &purges, &name, &entry, end_version)?.is_none())
+                && find_retained_entry(&storage, &handle.id, &truncations, &name, &entry, end_version)?
+                    .is_none())
         };
         let results =
             context.run_blocking(|| entries.into_iter().map(is_absent).collect::<io::Result<_>>()).await?;
@@ -59,7 +60,7 @@ impl Rpc for FindAbsentEntries {
 
 impl Collector {
     /// Returns whether `horizon` has a time that can lie between a replacement and an unexpired failed vote.
-    pub(crate) fn has_recent_purge(&self, horizon: Horizon) -> bool {
+    pub(crate) fn has_recent_truncation(&self, horizon: Horizon) -> bool {
         let (context, time) = (&self.context, horizon.get_unix_time());
         let now = context.get_confirmed_time();
         !time.is_zero() && !is_expired(SystemTime::UNIX_EPOCH + time, now, context.config.retention)
@@ -92,14 +93,14 @@ impl Collector {
         let (storage, mut start_after) = (&self.context.storage, None::<Vec<u8>>);
         storage.wait_until_indexed(storage.get_last_position()).await;
         let horizon = Horizon::read_stored(storage, repository)?;
-        while self.has_recent_purge(horizon) {
+        while self.has_recent_truncation(horizon) {
             let (task_storage, id, cursor) = (storage.clone(), repository.clone(), start_after.take());
             let scan_page =
                 move || task_storage.scan_state(&id, HISTORY_PREFIX, cursor.as_deref(), PAGE_SIZE);
             let (mut page, mut entries) = (self.context.run_blocking(scan_page).await?, Vec::new());
             for (key, value) in &page {
                 let entry = decode_entry(key, value)?;
-                if !horizon.is_purged(&entry) {
+                if !horizon.is_truncated(&entry) {
                     entries.push((decode_name(key)?, entry));
                 }
             }

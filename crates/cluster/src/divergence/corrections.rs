@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::Divergences;
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::history::entries::{HistoryEntry, build_key, encode_entry};
-use crate::tables::registers::version_horizon::Purges;
+use crate::tables::registers::version_horizon::Truncations;
 
 const PAGE_SIZE: usize = 256;
 
@@ -56,10 +56,10 @@ impl Rpc for StoreCorrections {
         let (Self(repository, mut corrections), context) = (self, service.get_context());
         let (handle, storage) = (service.replicas.open_voting_replica(&repository).await?, &context.storage);
         let registers = handle.get_registers().clone();
-        let purges = Purges::from_registers(&registers)?;
+        let truncations = Truncations::from_registers(&registers)?;
         // A replica that has not passed the version needs the key for its own value.
         corrections.retain(|(name, entry)| {
-            registers.get_version(name.as_str()) > entry.version && !purges.is_purged(name, entry)
+            registers.get_version(name.as_str()) > entry.version && !truncations.is_truncated(name, entry)
         });
         let oids: Vec<_> = corrections.iter().filter_map(|(_, entry)| entry.oid).collect();
         let mut pins = vec![handle.objects.pin_objects(&oids)?];

@@ -84,7 +84,7 @@ impl Cluster {
         let anti_entropy = Arc::new(AntiEntropy::new(replicas.clone()));
         let membership = Arc::new(MembershipDriver::new(replicas.clone()));
         let repositories = Arc::new(Repositories::new(replicas.clone()));
-        let proxy = Proxy::new(repositories.claims.clone(), transfer.clone());
+        let proxy = Proxy::new(repositories.intents.clone(), transfer.clone());
         let divergences = Arc::new(Divergences::new(replicas.clone()));
         let mut router = Router::default();
         context.add_routes(&mut router);

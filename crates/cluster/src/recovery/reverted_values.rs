@@ -192,7 +192,7 @@ mod tests {
                 let old = registers.insert(name.clone(), Register { version, value, transaction });
                 let (old_version, oid) = old.map_or((version - 1, None), |old| (old.version, old.get_oid()));
                 let accept_time =
-                    Some(AcceptTime { purge_count: 0, unix_time: Duration::from_secs(version) });
+                    Some(AcceptTime { truncation_count: 0, unix_time: Duration::from_secs(version) });
                 let cause = ReplacementCause::Applied { accept_time, new_oid };
                 let entry = HistoryEntry::new(old_version, oid, cause, SystemTime::UNIX_EPOCH);
                 history.insert(build_key(&name, old_version), entry);

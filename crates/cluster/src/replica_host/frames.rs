@@ -36,8 +36,9 @@ pub(crate) struct Envelope {
     #[serde(with = "refquorum_types::added_field")]
     pub erasure_count: u64,
     /// That of the sender's replica. A coordinator whose Accept is refused for its count learns the new one here.
+    #[serde(rename = "purge_count")]
     #[serde(with = "refquorum_types::added_field")]
-    pub purge_count: u128,
+    pub truncation_count: u128,
     /// The sender's time of day, in a barrier reply from version 7 on.
     #[serde(with = "refquorum_types::added_field")]
     pub clock_reading: Option<SystemTime>,
@@ -50,7 +51,7 @@ impl ReplicaHost {
             .then(|| membership.get_run_position());
         let (repository, revocation_version) = (handle.id.clone(), membership.get_revocation_version());
         let erasure_count = handle.transfer.gate.get_erasure_count();
-        let purge_count = handle.purge_count.get_count();
+        let truncation_count = handle.truncation_count.get_count();
         let is_reply = matches!(message, Message::BarrierReply(_));
         encode_value(&Envelope {
             clock_reading: is_reply.then(|| self.context.build_clock_reading()).flatten(),
@@ -60,7 +61,7 @@ impl ReplicaHost {
             position,
             revocation_version,
             erasure_count,
-            purge_count,
+            truncation_count,
             cluster_time: self.context.get_min_cluster_time(),
         })
         .into()
@@ -130,7 +131,7 @@ impl ReplicaHost {
         envelope: Envelope,
         attachment: Bytes,
     ) {
-        handle.purge_count.raise_count(envelope.purge_count);
+        handle.truncation_count.raise_count(envelope.truncation_count);
         self.context.observe_peer_time(sender, envelope.cluster_time);
         if let (Message::BarrierReply(reply), Some(time)) = (&envelope.message, envelope.clock_reading) {
             self.context.record_clock_reading(sender, reply.id, time);

@@ -24,7 +24,7 @@ use crate::encoding::encode_value;
 use crate::object_transfer::TransferTarget;
 use crate::object_transfer::insertion_gate::update_insertion_gate;
 use crate::tables::history::fallback_values::record_fallback_values;
-use crate::tables::registers::horizon::{HORIZON_NAME, Horizon, KnownPurgeCount};
+use crate::tables::registers::horizon::{HORIZON_NAME, Horizon, KnownTruncationCount};
 use crate::tables::registers::records::encode_records;
 use crate::tables::{Step, TABLES};
 
@@ -49,7 +49,7 @@ pub(crate) struct NodeHost {
     transfer: Arc<TransferTarget>,
     /// The newest one that the replica has applied or voted for.
     history_horizon: Horizon,
-    purge_count: Arc<KnownPurgeCount>,
+    truncation_count: Arc<KnownTruncationCount>,
     watchers: HashMap<RefName, Arc<Notify>>,
     pub(super) recent_pins: RecentPins,
     pub(super) effects: Vec<Effect>,
@@ -65,14 +65,14 @@ impl NodeHost {
         objects: Arc<ObjectStore>,
         send_queues: Arc<SendQueues>,
         transfer: Arc<TransferTarget>,
-        purge_count: Arc<KnownPurgeCount>,
+        truncation_count: Arc<KnownTruncationCount>,
         state: &StoredState,
     ) -> Self {
         let stored = state.registers.iter().find(|(name, _)| name.as_str() == HORIZON_NAME);
         let horizon = Horizon::from_value(stored.and_then(|(_, stored)| stored.register.value.as_ref()));
-        purge_count.raise_count(horizon.purge_count);
+        truncation_count.raise_count(horizon.truncation_count);
         Self {
-            purge_count,
+            truncation_count,
             context,
             repository,
             objects,
@@ -153,20 +153,21 @@ impl Host for NodeHost {
         }
     }
 
-    fn get_purge_count(&self) -> u128 {
-        self.purge_count.get_count()
+    fn get_truncation_count(&self) -> u128 {
+        self.truncation_count.get_count()
     }
 
     /// The time follows the horizon even if the clocks go back.
-    fn get_accept_time(&self, purge_count: u128) -> Option<AcceptTime> {
+    fn get_accept_time(&self, truncation_count: u128) -> Option<AcceptTime> {
         let time = self.context.estimate_cluster_time().duration_since(SystemTime::UNIX_EPOCH);
         let unix_time = time.unwrap_or_default().max(self.history_horizon.get_unix_time());
-        Some(AcceptTime { purge_count, unix_time })
+        Some(AcceptTime { truncation_count, unix_time })
     }
 
-    /// A majority knows of each acknowledged purge, so no update that commits after one is dated before it.
+    /// A majority knows of each acknowledged truncation, so no update that commits after one is dated before it.
     fn allows_accept_time(&self, time: AcceptTime) -> bool {
-        time.purge_count >= self.get_purge_count() && time.unix_time >= self.history_horizon.get_unix_time()
+        time.truncation_count >= self.get_truncation_count()
+            && time.unix_time >= self.history_horizon.get_unix_time()
     }
 
     fn get_ballot_clock(&self) -> &BallotClock {
@@ -193,7 +194,7 @@ impl Host for NodeHost {
                 if name.as_str() == HORIZON_NAME {
                     let horizon = Horizon::from_value(new.register.value.as_ref());
                     self.history_horizon = self.history_horizon.merge_horizon(horizon);
-                    self.purge_count.raise_count(horizon.purge_count);
+                    self.truncation_count.raise_count(horizon.truncation_count);
                 }
             } else if let Record::Vote { vote: Some(vote), .. } = record {
                 self.history_horizon = self.history_horizon.merge_horizon(Horizon::from_vote(vote));
@@ -212,8 +213,8 @@ impl Host for NodeHost {
             }
         }
         let mut batch = encode_records(&records, digest, &self.context);
-        let (purge_count, horizon) = (self.get_purge_count(), self.history_horizon);
-        let step = Step { context: &self.context, records: &records, purge_count, horizon };
+        let (truncation_count, horizon) = (self.get_truncation_count(), self.history_horizon);
+        let step = Step { context: &self.context, records: &records, truncation_count, horizon };
         TABLES.iter().for_each(|table| table.record_step(&mut batch, &step));
         if self.may_lack_objects() {
             record_fallback_values(&mut batch, &step, &self.objects);

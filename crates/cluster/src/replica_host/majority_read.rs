@@ -12,7 +12,7 @@ use super::ReplicaHost;
 use crate::environment::BlockingPool;
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::ReplicaView;
-use crate::tables::registers::version_horizon::Purges;
+use crate::tables::registers::version_horizon::Truncations;
 
 const RESPONSIVENESS_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -52,8 +52,8 @@ impl ReplicaHost {
         storage.wait_until_indexed(storage.get_last_position()).await;
         let now = self.context.get_running_time();
         let read_view = move || {
-            let (repository, purges) = (&handle.id, &Purges::from_registers(&registers)?);
-            read_rows(&ReplicaView { storage: &storage, repository, registers: &registers, purges, now })
+            let (repository, truncations) = (&handle.id, &Truncations::from_registers(&registers)?);
+            read_rows(&ReplicaView { storage: &storage, repository, registers: &registers, truncations, now })
         };
         let result = self.context.run_in_pool(BlockingPool::NormalPriority, read_view).await?;
         // A node that has lost its seat meanwhile may have removed rows.

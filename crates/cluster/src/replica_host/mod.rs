@@ -1,10 +1,10 @@
 //! The replicas that are in memory, and the host that connects each one to storage and transport.
 
-pub(crate) mod claims;
 mod driver;
 pub(crate) mod frames;
 mod host;
 pub(crate) mod incomplete_replicas;
+pub(crate) mod intents;
 mod large_messages;
 pub(crate) mod majority_read;
 mod objects;

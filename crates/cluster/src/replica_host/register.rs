@@ -9,7 +9,7 @@ use refquorum_types::{Epoch, GroupId, NodeId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
-use super::claims::{Claim, Claims};
+use super::intents::{Intent, Intents};
 use super::register_space::RegisterChange;
 use super::{ReadOptions, ReplicaHost};
 use crate::cluster_view::{MAP_REGISTER, Membership};
@@ -143,9 +143,9 @@ impl Rpc for AuthorizedSwap {
         };
         let transaction = latest_transaction.lock().expect("no holder of the lock panics").take();
         if let Some(transaction) = transaction.filter(|_| outcome == UpdateOutcome::Unknown && !is_voter()) {
-            let claim = Claim { repository: swap.repository.clone(), transaction };
-            let claims = Arc::new(Claims::new(replicas.clone()));
-            outcome = match Box::pin(claims.settle_claim(&claim, replicas.context.node_id)).await {
+            let intent = Intent { repository: swap.repository.clone(), transaction };
+            let intents = Arc::new(Intents::new(replicas.clone()));
+            outcome = match Box::pin(intents.settle_intent(&intent, replicas.context.node_id)).await {
                 Ok(true) => UpdateOutcome::Committed,
                 Ok(false) => return Ok(SwapOutcome::NotVoter),
                 Err(_) => UpdateOutcome::Unknown,

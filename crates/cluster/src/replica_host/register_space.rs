@@ -43,11 +43,11 @@ impl RegisterChange {
         writes.fold(Self::default(), |change, (name, value)| {
             let is_horizon = matches!(name.as_str(), HORIZON_NAME | VERSION_HORIZON_NAME);
             writes_horizon |= is_horizon;
-            // The second write of a purge only orders it with the root.
-            let is_purge = is_horizon || (writes_horizon && [&*GUARD_NAME, &*LOCK_NAME].contains(&name));
+            // The second write of a truncation only orders it with the root.
+            let is_truncation = is_horizon || (writes_horizon && [&*GUARD_NAME, &*LOCK_NAME].contains(&name));
             let kind = match (&repository.key, value) {
                 (RepositoryKey::Git { .. }, Some(Value::Object(_))) => ChangeKind::Growth,
-                (RepositoryKey::Git { .. }, _) if is_purge || is_deletion_marker(name, value) => {
+                (RepositoryKey::Git { .. }, _) if is_truncation || is_deletion_marker(name, value) => {
                     ChangeKind::Essential
                 }
                 (RepositoryKey::CatalogEntry(_), Some(_)) => ChangeKind::Growth,

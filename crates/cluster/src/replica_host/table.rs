@@ -26,7 +26,7 @@ use crate::object_transfer::TransferTarget;
 use crate::object_transfer::insertion_gate::update_insertion_gate;
 use crate::rpc::RpcResult;
 use crate::tables::LocalReplica;
-use crate::tables::registers::horizon::KnownPurgeCount;
+use crate::tables::registers::horizon::KnownTruncationCount;
 use crate::tables::registers::records::load_state;
 
 const SHARD_COUNT: usize = 64;
@@ -51,7 +51,7 @@ pub(crate) struct ReplicaHandle {
     /// Known once a client has opened the repository on this node.
     pub default_branch: OnceLock<RefName>,
     pub caller_cache: OnceLock<Box<dyn Any + Send + Sync>>,
-    pub purge_count: Arc<KnownPurgeCount>,
+    pub truncation_count: Arc<KnownTruncationCount>,
     /// Held while the replica completes an erasure.
     pub erasure_lock: tokio::sync::Mutex<()>,
     pub(crate) confirmation: Arc<Confirmation>,
@@ -159,7 +159,7 @@ impl ReplicaHost {
                 transfer: self.transfer.create_target(repository),
                 default_branch: OnceLock::new(),
                 caller_cache: OnceLock::new(),
-                purge_count: Arc::default(),
+                truncation_count: Arc::default(),
                 erasure_lock: tokio::sync::Mutex::new(()),
                 confirmation: self.revocations.get_confirmation(repository.group),
                 queue: SpinningMutex::default(),
@@ -186,7 +186,7 @@ impl ReplicaHost {
             handle.objects.clone(),
             handle.send_queues.clone(),
             handle.transfer.clone(),
-            handle.purge_count.clone(),
+            handle.truncation_count.clone(),
             &state,
         );
         handle.replica.get_or_init(|| {

@@ -13,11 +13,11 @@ impl ConfirmedRepository {
     /// Removes this replica's unreachable objects, frees their space and returns their count. Values that a
     /// ref had within `retention`, by default the configured one, count as reachable.
     pub async fn collect_garbage(&self, retention: Option<Duration>) -> Result<u64> {
-        let is_purged = self.purge_history(retention, false).await?;
+        let is_truncated = self.truncate_history(retention, false).await?;
         let collector = &self.repositories.collector;
         let result =
             collector.collect_garbage(self.handle.clone(), retention, CollectionMode::Compacting).await;
-        result.map_err(|error| match is_purged {
+        result.map_err(|error| match is_truncated {
             true => {
                 Error::OutcomeUnknown(format!("the history is purged, but the collection failed: {error}"))
             }
@@ -28,7 +28,7 @@ impl ConfirmedRepository {
     /// Like [`Self::collect_garbage`] on every replica, after which no node has the bytes of a removed object.
     /// Returns the replicas in the order of their names.
     pub async fn erase_garbage(&self, retention: Option<Duration>) -> Result<Vec<ReplicaErasure>> {
-        self.purge_history(retention, true).await?;
+        self.truncate_history(retention, true).await?;
         let result = self.repositories.collector.erase_garbage(vec![self.get_id().clone()], retention).await;
         result.map_err(|failures| Error::OutcomeUnknown(format!("{failures}; repeat the collection")))
     }

@@ -40,7 +40,7 @@ pub use self::update::{RefError, RefUpdate, Writer};
 use crate::collector::Collector;
 use crate::object_transfer::ObjectTransfer;
 use crate::replica_host::ReplicaHost;
-use crate::replica_host::claims::Claims;
+use crate::replica_host::intents::Intents;
 use crate::rpc::{Router, Service};
 use crate::{Credential, NodeContext, Result};
 
@@ -49,7 +49,7 @@ pub struct Repositories {
     pub(crate) context: Arc<NodeContext>,
     transfer: Arc<ObjectTransfer>,
     pub(crate) replicas: Arc<ReplicaHost>,
-    pub(crate) claims: Arc<Claims>,
+    pub(crate) intents: Arc<Intents>,
     pub(crate) collector: Arc<Collector>,
     names: NameCache,
     clone_tips: CloneTips,
@@ -66,7 +66,7 @@ impl Service for Repositories {
     }
 
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
-        self.claims.add_routes(router);
+        self.intents.add_routes(router);
         self.collector.add_routes(router);
         router.add_rpc::<catalog::expiry::CheckExpiry>(self);
         router.add_rpc::<catalog::name_check::ListCheckedGroups>(self);
@@ -77,8 +77,8 @@ impl Service for Repositories {
         router.add_rpc::<inspection::InspectReplica>(self);
         router.add_rpc::<listing::ListNames>(self);
         router.add_rpc::<receipt_search::FindReceipt>(self);
-        router.add_rpc::<history::DeletePurgedEntries>(self);
-        router.add_rpc::<history::ListPurgeCandidates>(self);
+        router.add_rpc::<history::DeleteTruncatedEntries>(self);
+        router.add_rpc::<history::ListTruncationCandidates>(self);
         router.add_rpc::<history::FindObjects>(self);
         router.add_rpc::<history::ListEntries>(self);
         router.add_rpc::<history::ReadDurably>(self);
@@ -90,7 +90,7 @@ impl Repositories {
         Self {
             context: replicas.context.clone(),
             transfer: replicas.transfer.clone(),
-            claims: Arc::new(Claims::new(replicas.clone())),
+            intents: Arc::new(Intents::new(replicas.clone())),
             collector: Arc::new(Collector::new(replicas.clone())),
             names: NameCache::default(),
             large_update_bytes: tokio::sync::Semaphore::new(update::MAX_LARGE_SIZE_IN_FLIGHT),

@@ -49,7 +49,7 @@ pub(crate) struct Observations(pub Vec<Observation>);
 
 /// What a collection with an explicit retention does with a history entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum PurgeDecision {
+pub(crate) enum TruncationDecision {
     /// The entry and all earlier ones of its ref have reached the retention.
     RaiseHorizon,
     /// The entry is within the retention, or each replica deletes it without a horizon.
@@ -89,22 +89,22 @@ impl Observations {
         self.has_proven_age(retention) || (self.is_orphaned() && (had_majority || own_age >= retention))
     }
 
-    /// `is_dated_older` follows from times of day, and can therefore only prevent the success of a purge.
-    pub fn decide_purge(
+    /// `is_dated_older` follows from times of day, and can therefore only prevent the success of a truncation.
+    pub fn decide_truncation(
         &self,
         had_majority: bool,
         is_dated_older: bool,
         retention: Duration,
-    ) -> PurgeDecision {
+    ) -> TruncationDecision {
         let age = match self.is_orphaned() {
-            true if had_majority => return PurgeDecision::Skip,
+            true if had_majority => return TruncationDecision::Skip,
             true => self.iterate_ages().min(),
             false => self.get_proven_age(),
         };
         match age {
-            Some(age) if age >= retention => PurgeDecision::RaiseHorizon,
-            _ if is_dated_older => PurgeDecision::Unproven(age.map(|age| retention - age)),
-            _ => PurgeDecision::Skip,
+            Some(age) if age >= retention => TruncationDecision::RaiseHorizon,
+            _ if is_dated_older => TruncationDecision::Unproven(age.map(|age| retention - age)),
+            _ => TruncationDecision::Skip,
         }
     }
 }

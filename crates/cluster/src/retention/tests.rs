@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 use refquorum_storage::StateBatch;
 use refquorum_types::{QUORUM_SIZE, SEAT_COUNT};
 
-use super::rules::{PurgeDecision, merge_start_times};
+use super::rules::{TruncationDecision, merge_start_times};
 use super::{Observation, Observations, RunningTime};
 use crate::tables::TABLES;
 use crate::test_node::wait_until;
@@ -172,8 +172,11 @@ fn keeps_three_holders_for_the_true_retention_and_then_deletes_the_row() {
             model.run_random_step();
             if model.true_age < RETENTION {
                 assert!(model.count_holders() >= QUORUM_SIZE, "seed={seed}, true_age={:?}", model.true_age);
-                let decision = model.observe_row().decide_purge(true, true, RETENTION);
-                assert!(matches!(decision, PurgeDecision::Unproven(_)), "seed={seed}, decision={decision:?}");
+                let decision = model.observe_row().decide_truncation(true, true, RETENTION);
+                assert!(
+                    matches!(decision, TruncationDecision::Unproven(_)),
+                    "seed={seed}, decision={decision:?}"
+                );
             }
         }
         model.replicas.iter_mut().for_each(|replica| replica.is_stopped = false);
@@ -204,7 +207,7 @@ fn row_without_a_majority_expires_by_the_ages_of_its_holders() {
         let observations = Observations([&[Observation::Age(age)], &[Observation::Absent; 4][..]].concat());
         assert_eq!(observations.allows_deletion(age, false, RETENTION), expected);
         assert_eq!(
-            observations.decide_purge(false, true, RETENTION) == PurgeDecision::RaiseHorizon,
+            observations.decide_truncation(false, true, RETENTION) == TruncationDecision::RaiseHorizon,
             expected
         );
     }

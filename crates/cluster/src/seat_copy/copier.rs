@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use rand::seq::SliceRandom;
-use refquorum_membership::{CopyKind, CopyTask, Occupancy, Phase, SourceClaim, SourceRole, Sources};
+use refquorum_membership::{CopyKind, CopyTask, Occupancy, Phase, SourceAssumption, SourceRole, Sources};
 use refquorum_replication::SeatCopy;
 use refquorum_types::{NodeId, RepositoryId, RepositoryKey};
 use tokio::time::Instant;
@@ -56,7 +56,7 @@ impl MembershipDriver {
         self.context.peer_connectivity.sort_nodes(&mut voters, None);
         let mut sources =
             self.context.membership.view.load().select_sources(&*self.context, task, &voters)?;
-        sources.claims.sort_by_cached_key(|(node, _)| get_distance(*node));
+        sources.assumptions.sort_by_cached_key(|(node, _)| get_distance(*node));
         Some(sources)
     }
 
@@ -84,11 +84,14 @@ impl MembershipDriver {
     async fn call_sources<T: Sync, R: Rpc<Service = Self, Response = Export<T>> + Sync>(
         self: &Arc<Self>,
         sources: &Sources,
-        build_request: impl Fn(SourceClaim) -> R,
+        build_request: impl Fn(SourceAssumption) -> R,
     ) -> RpcResult<(Vec<T>, Vec<Option<Occupancy>>)> {
-        let requests = sources.claims.iter().map(|&(node, claim)| self.call_node(node, build_request(claim)));
+        let requests = sources
+            .assumptions
+            .iter()
+            .map(|&(node, assumption)| self.call_node(node, build_request(assumption)));
         let exports = try_join_all(requests).await?;
-        for ((node, _), export) in sources.claims.iter().zip(&exports) {
+        for ((node, _), export) in sources.assumptions.iter().zip(&exports) {
             let is_outdated = || {
                 let state = &self.context.membership.view.load().state;
                 state.get_map_version() < export.map_version
@@ -117,7 +120,7 @@ impl MembershipDriver {
         sources: &Sources,
         repositories: &[RepositoryId],
     ) -> RpcResult<Vec<Option<Copies>>> {
-        let build_request = |claim| ExportSeat { claim, repositories: repositories.to_vec() };
+        let build_request = |assumption| ExportSeat { assumption, repositories: repositories.to_vec() };
         let (responses, occupancies) = self.call_sources(sources, build_request).await?;
         let lengths = responses.iter().map(Vec::len).filter(|length| *length > 0);
         let repositories = &repositories[..lengths.fold(repositories.len(), usize::min)];
@@ -208,7 +211,8 @@ impl<'a> SeatCopier<'a> {
         let own_page = self.driver.context.run_blocking(read_page).await?;
         drop(permit);
         let known_hash = own_page.compute_hash();
-        let build_request = |claim| ListDigests { claim, start_after: start_after.clone(), known_hash };
+        let build_request =
+            |assumption| ListDigests { assumption, start_after: start_after.clone(), known_hash };
         let (pages, occupancies) = self.driver.call_sources(sources, build_request).await?;
         let end =
             pages.iter().flatten().chain([&own_page]).filter_map(|page| page.end.as_ref()).min().cloned();

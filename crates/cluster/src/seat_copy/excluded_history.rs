@@ -12,11 +12,11 @@ use crate::membership::MembershipDriver;
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::history::entries::{HistoryEntry, decode_entry, decode_name, scan_entries};
 use crate::tables::keys::HISTORY_PREFIX;
-use crate::tables::registers::version_horizon::Purges;
+use crate::tables::registers::version_horizon::Truncations;
 
 const PAGE_LENGTH: usize = 4096;
 
-/// Asks for each entry whether the receiver has its value in an entry of that version, or has purged it.
+/// Asks for each entry whether the receiver has its value in an entry of that version, or has truncated it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FindKnownEntries(RepositoryId, Vec<(RefName, HistoryEntry)>);
 
@@ -29,11 +29,12 @@ impl Rpc for FindKnownEntries {
     async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Vec<bool>> {
         let (Self(repository, entries), storage) = (self, driver.context.storage.clone());
         let find_entries = move || {
-            let purges = Purges::read_stored(&storage, &repository)?;
+            let truncations = Truncations::read_stored(&storage, &repository)?;
             let is_known = |(name, entry): (RefName, HistoryEntry)| {
                 // A version can have an entry of version 0.1.0 beside a later one.
                 let own_entries = scan_entries(&storage, &repository, &name, entry.version + 1, 2)?;
-                Ok(purges.is_purged(&name, &entry) || own_entries.iter().any(|own| own.oid == entry.oid))
+                Ok(truncations.is_truncated(&name, &entry)
+                    || own_entries.iter().any(|own| own.oid == entry.oid))
             };
             entries.into_iter().map(is_known).collect::<io::Result<_>>()
         };
@@ -49,9 +50,10 @@ impl MembershipDriver {
         member: Option<NodeId>,
     ) -> RpcResult<BundleRefs> {
         let (context, mut refs, mut start_after) = (&self.context, Vec::new(), None::<Vec<u8>>);
-        let (purges, now) = (Purges::read_stored(&context.storage, repository)?, context.get_running_time());
+        let (truncations, now) =
+            (Truncations::read_stored(&context.storage, repository)?, context.get_running_time());
         let is_retained = |name: &RefName, entry: &HistoryEntry| {
-            !purges.is_purged(name, entry)
+            !truncations.is_truncated(name, entry)
                 && !entry.is_expired_by_date(context, context.config.retention)
                 && entry.observed_at.compute_age(now) < context.config.retention
         };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use refquorum_git::ObjectCache;
-use refquorum_membership::{Occupancy, Phase, SourceClaim};
+use refquorum_membership::{Occupancy, Phase, SourceAssumption};
 use refquorum_replication::SeatCopy;
 use refquorum_storage::Storage;
 use refquorum_types::{GroupId, NodeId, RepositoryId};
@@ -69,7 +69,8 @@ impl DigestPage {
 /// Asks for a page of digests. The response is `None` if the page has `known_hash`, or the source has no data.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ListDigests {
-    pub claim: SourceClaim,
+    #[serde(rename = "claim")]
+    pub assumption: SourceAssumption,
     pub start_after: Option<RepositoryId>,
     pub known_hash: u128,
 }
@@ -81,20 +82,22 @@ impl Rpc for ListDigests {
     type Response = Export<Option<DigestPage>>;
 
     async fn execute(self, driver: &Arc<MembershipDriver>, caller: NodeId) -> RpcResult<Self::Response> {
-        let Self { claim, start_after, known_hash } = self;
+        let Self { assumption, start_after, known_hash } = self;
         let read_page = move |driver: &MembershipDriver| {
-            let page = DigestPage::read_page(&driver.context.storage, claim.group, start_after.as_ref())?;
+            let page =
+                DigestPage::read_page(&driver.context.storage, assumption.group, start_after.as_ref())?;
             Ok((page.compute_hash() != known_hash).then_some(page))
         };
         let _permit = driver.digest_scan_permits.acquire().await?;
-        driver.export_data(claim, caller, read_page).await
+        driver.export_data(assumption, caller, read_page).await
     }
 }
 
 /// Asks for snapshots. The response covers a prefix of `repositories`, which is empty only if the source has no data.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ExportSeat {
-    pub claim: SourceClaim,
+    #[serde(rename = "claim")]
+    pub assumption: SourceAssumption,
     pub repositories: Vec<RepositoryId>,
 }
 
@@ -105,7 +108,7 @@ impl Rpc for ExportSeat {
     type Response = Export<Vec<SeatCopy>>;
 
     async fn execute(self, driver: &Arc<MembershipDriver>, caller: NodeId) -> RpcResult<Self::Response> {
-        let Self { claim, repositories } = self;
+        let Self { assumption, repositories } = self;
         let read_copies = move |driver: &MembershipDriver| {
             let (mut copies, mut register_count) = (Vec::new(), 0);
             for repository in &repositories {
@@ -118,7 +121,7 @@ impl Rpc for ExportSeat {
             }
             Ok(copies)
         };
-        driver.export_data(claim, caller, read_copies).await
+        driver.export_data(assumption, caller, read_copies).await
     }
 }
 
@@ -158,28 +161,29 @@ impl Rpc for ExportPacks {
 }
 
 impl MembershipDriver {
-    /// Runs the blocking `read_data` if `claim` holds before and after it, and if the node has data that it may export.
+    /// Runs the blocking `read_data` if `assumption` holds before and after it, and if the node has data that it may
+    /// export.
     pub(crate) async fn export_data<T: Default + Send + 'static>(
         self: &Arc<Self>,
-        claim: SourceClaim,
+        assumption: SourceAssumption,
         caller: NodeId,
         read_data: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
     ) -> RpcResult<Export<T>> {
         let view = self.context.membership.view.load_full();
-        let (occupancy, mut value) = (claim.check_source(&view, caller)?.cloned(), T::default());
+        let (occupancy, mut value) = (assumption.check_source(&view, caller)?.cloned(), T::default());
         if let Some(occupancy) = &occupancy {
             let driver = self.clone();
             let export = move || {
-                if claim.since_epoch.is_some() {
+                if assumption.since_epoch.is_some() {
                     driver.index_earlier_votes(view.state.get_map_version())?;
                 }
                 read_data(&driver)
             };
             value = self.context.run_blocking(export).await?;
             let phase =
-                claim.check_source(&self.context.membership.view.load(), caller)?.map(|own| own.phase);
+                assumption.check_source(&self.context.membership.view.load(), caller)?.map(|own| own.phase);
             if phase.is_none_or(|phase| phase == Phase::Incomplete && phase != occupancy.phase) {
-                return Err(format!("the node has begun to remove {:?}", claim.group).into());
+                return Err(format!("the node has begun to remove {:?}", assumption.group).into());
             }
         }
         let state = &self.context.membership.view.load().state;

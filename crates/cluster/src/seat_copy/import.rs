@@ -99,9 +99,9 @@ impl Importer<'_> {
     fn select_batch_source(&self, repositories: &[&Copies]) -> NodeId {
         let count_repositories =
             |index: usize| repositories.iter().filter(|copies| !copies[index].registers.is_empty()).count();
-        let counts: Vec<_> = (0..self.sources.claims.len()).map(count_repositories).collect();
+        let counts: Vec<_> = (0..self.sources.assumptions.len()).map(count_repositories).collect();
         let index = counts.iter().position(|count| counts.iter().all(|other| 2 * count >= *other));
-        self.sources.claims[index.expect("the highest count qualifies")].0
+        self.sources.assumptions[index.expect("the highest count qualifies")].0
     }
 
     /// Fetches from each source in turn. If they have collected objects of the snapshot meanwhile, it takes a
@@ -115,7 +115,7 @@ impl Importer<'_> {
             }
             let haves = previous_wants.unwrap_or_else(|| list_haves(&import.handle, &import.copies));
             let mut result = Ok(());
-            for &(source, _) in &self.sources.claims {
+            for &(source, _) in &self.sources.assumptions {
                 if !import.pin.is_complete() {
                     result = result.and(self.fetch_objects(&mut import, source, haves.clone()).await);
                 }
@@ -134,7 +134,7 @@ impl Importer<'_> {
     pub async fn import_without_objects(&self, repository: &RepositoryId) -> RpcResult<()> {
         let (copies, replicas) = (Arc::new(self.fetch_copies(repository).await?), &self.driver.replicas);
         let (handle, transfer) = (replicas.open_replica(repository).await?, &self.driver.transfer);
-        let (mut sources, mut pins) = (self.sources.claims.iter(), Vec::new());
+        let (mut sources, mut pins) = (self.sources.assumptions.iter(), Vec::new());
         loop {
             let (replicas, task_handle, copies) = (replicas.clone(), handle.clone(), copies.clone());
             let import_copies = move || {
@@ -200,7 +200,7 @@ impl Importer<'_> {
         let (transfer, target) = (&self.driver.transfer, &import.handle.transfer);
         let purpose = Purpose::Copy { is_throttled: self.is_throttled };
         let erasure_count = Horizon::from_snapshots((&*import.handle, &import.copies)).erasure_count;
-        let pin = transfer.copy_packs(target, self.sources.claims[0].0, erasure_count, purpose).await.unwrap_or_else(|error| {
+        let pin = transfer.copy_packs(target, self.sources.assumptions[0].0, erasure_count, purpose).await.unwrap_or_else(|error| {
             tracing::info!(repository = ?import.handle.id, %error, "cannot copy all packs; fetching their objects");
             None
         });
@@ -226,7 +226,7 @@ impl Importer<'_> {
     /// `pins` keep the copied objects until the history and the registers do.
     async fn finish_imports(&self, imports: Vec<Import>, pins: Vec<Pin>) -> RpcResult<()> {
         let snapshots: Vec<_> = imports.iter().map(|import| (&import.handle, &import.copies[..])).collect();
-        self.driver.copy_tables(&self.sources.claims, &snapshots, self.is_incremental).await?;
+        self.driver.copy_tables(&self.sources.assumptions, &snapshots, self.is_incremental).await?;
         let handles: Vec<_> = imports.iter().map(|import| import.handle.clone()).collect();
         let (replicas, kind) = (self.driver.replicas.clone(), self.kind);
         let import_copies = move |Import { handle, mut copies, wants, pin: _pin }| {

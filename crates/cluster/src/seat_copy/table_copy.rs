@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use refquorum_membership::SourceClaim;
+use refquorum_membership::SourceAssumption;
 use refquorum_replication::SeatCopy;
 use refquorum_storage::{Pin, SpaceUse, StateBatch};
 use refquorum_types::{NodeId, ObjectId};
@@ -18,7 +18,7 @@ use crate::replica_host::ReplicaHandle;
 use crate::retention::RunningTime;
 use crate::retention::rules::merge_start_times;
 use crate::rpc::{Rpc, RpcResult, Service};
-use crate::tables::registers::version_horizon::Purges;
+use crate::tables::registers::version_horizon::Truncations;
 use crate::tables::{Row, RowRange, RowSummary, TABLES, find_table};
 
 /// The objects of one response are fetched together, so a larger one has more parallel packs.
@@ -28,12 +28,12 @@ const MAX_RANGE_COUNT: usize = 1024;
 /// The ages of a row differ slightly between all sources. A copy writes the row again only for a larger difference.
 const MAX_IGNORED_AGE_DIFFERENCE: Duration = Duration::from_secs(1);
 
-pub(super) type Source = (NodeId, SourceClaim);
+pub(super) type Source = (NodeId, SourceAssumption);
 
 /// Asks for the rows of ranges of any tables.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ExportRows {
-    pub(super) role: SourceClaim,
+    pub(super) role: SourceAssumption,
     pub(super) ranges: Vec<RowRange>,
 }
 
@@ -183,7 +183,7 @@ impl MembershipDriver {
         convert_time: impl Fn(RunningTime) -> RunningTime + Send + 'static,
     ) -> io::Result<Vec<(Row, RowSummary)>> {
         let (storage, repository) = (self.context.storage.clone(), snapshots.0.id.clone());
-        let purges = Purges::from_snapshots((&**snapshots.0, snapshots.1))?;
+        let truncations = Truncations::from_snapshots((&**snapshots.0, snapshots.1))?;
         let select_rows = move || {
             let mut new_rows = Vec::new();
             for row in rows {
@@ -193,11 +193,11 @@ impl MembershipDriver {
                 let (summary, local_time) =
                     (table.summarize_row(&row)?, local_summary.as_ref().map(|local| local.observed_at));
                 let observed_at = merge_start_times(local_time, convert_time(summary.observed_at));
-                if table.prefers_copied_row(&row, local.as_ref(), &purges)? {
+                if table.prefers_copied_row(&row, local.as_ref(), &truncations)? {
                     new_rows.push((row, RowSummary { observed_at, ..summary }));
                 } else if let Some((local, summary)) = local.zip(local_summary)
                     && summary.observed_at.compute_age(observed_at) > MAX_IGNORED_AGE_DIFFERENCE
-                    && table.prefers_copied_row(&local, None, &purges)?
+                    && table.prefers_copied_row(&local, None, &truncations)?
                 {
                     new_rows.push((local, RowSummary { observed_at, ..summary }));
                 }

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use refquorum_membership::SourceClaim;
+use refquorum_membership::SourceAssumption;
 use refquorum_types::{NodeId, RepositoryId};
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,7 @@ const MAX_RECEIPT_COUNT: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ExportHistory {
-    role: SourceClaim,
+    role: SourceAssumption,
     ranges: Vec<RowRange>,
 }
 
@@ -39,7 +39,7 @@ impl Rpc for ExportHistory {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ExportReceipts {
-    role: SourceClaim,
+    role: SourceAssumption,
     /// Each stands for the entries of one register that follow a position.
     ranges: Vec<(RepositoryId, ArchivePosition)>,
 }

@@ -15,8 +15,8 @@ pub(crate) const UNATTRIBUTED_WRITE_PREFIX: &[u8] = b"unattributed/";
 /// The erasure counts up to which a replica has removed the objects, and has erased their bytes.
 pub(crate) const COLLECTED_COUNT_KEY: &[u8] = b"erasure/collected";
 pub(crate) const ERASED_COUNT_KEY: &[u8] = b"erasure/erased";
-/// Identifies the latest purge after which the replica has deleted its orphaned history entries.
-pub(crate) const COMPLETED_PURGE_KEY: &[u8] = b"purge/completed";
+/// Identifies the latest truncation after which the replica has deleted its orphaned history entries.
+pub(crate) const COMPLETED_TRUNCATION_KEY: &[u8] = b"purge/completed";
 /// The date of the repository's deletion, in cluster version 6.
 pub(crate) const DELETION_DATE_KEY: &[u8] = b"deletion";
 
@@ -36,7 +36,7 @@ mod tests {
             UNATTRIBUTED_WRITE_PREFIX,
             COLLECTED_COUNT_KEY,
             ERASED_COUNT_KEY,
-            COMPLETED_PURGE_KEY,
+            COMPLETED_TRUNCATION_KEY,
             DELETION_DATE_KEY,
         ];
         keys.sort_unstable();

@@ -21,7 +21,7 @@ use self::history::table::HistoryTable;
 use self::receipt_archive::ReceiptTable;
 use self::register_ages::RegisterAgeTable;
 use self::registers::horizon::Horizon;
-use self::registers::version_horizon::Purges;
+use self::registers::version_horizon::Truncations;
 use crate::NodeContext;
 use crate::retention::{Observation, RunningTime};
 
@@ -101,7 +101,12 @@ pub(crate) trait DerivedTable: Sync {
     }
 
     /// Returns whether a seat copy stores `copied`, given the `local` row with the same key.
-    fn prefers_copied_row(&self, _copied: &Row, local: Option<&Row>, _purges: &Purges) -> io::Result<bool> {
+    fn prefers_copied_row(
+        &self,
+        _copied: &Row,
+        local: Option<&Row>,
+        _truncations: &Truncations,
+    ) -> io::Result<bool> {
         Ok(local.is_none())
     }
 }
@@ -117,7 +122,7 @@ pub(crate) struct Step<'a> {
     pub context: &'a NodeContext,
     pub records: &'a [Record],
     /// That of the replica.
-    pub purge_count: u128,
+    pub truncation_count: u128,
     /// The newest one that the replica has applied or voted for.
     pub horizon: Horizon,
 }
@@ -142,7 +147,7 @@ pub(crate) struct ReplicaView<'a> {
     pub storage: &'a Storage,
     pub repository: &'a RepositoryId,
     pub registers: &'a Registers,
-    pub purges: &'a Purges,
+    pub truncations: &'a Truncations,
     pub now: RunningTime,
 }
 

@@ -5,12 +5,12 @@ mod catalog;
 mod clocks;
 mod declarations;
 mod excluded_bundles;
-mod purges;
 mod recovery;
 mod renames;
 mod retention;
 mod seats;
 mod tokens;
+mod truncations;
 pub mod upgrade;
 
 use std::rc::Rc;

@@ -24,8 +24,11 @@ impl Simulation {
         is_triggered
     }
 
-    /// Delays a purge under the old name at `is_trigger`, until a push under the new name is acknowledged.
-    async fn check_purge_across_rename(&self, is_trigger: fn(&Message) -> bool) -> Result<(), Violation> {
+    /// Delays a truncation under the old name at `is_trigger`, until a push under the new name is acknowledged.
+    async fn check_truncation_across_rename(
+        &self,
+        is_trigger: fn(&Message) -> bool,
+    ) -> Result<(), Violation> {
         // The checker does not follow refs across a rename, so only the assertions below apply.
         self.record_losses(&self.machines, true);
         self.push_commit("east-1", REPOSITORY, true).await?;
@@ -38,7 +41,7 @@ impl Simulation {
         let push_under_new_name = async {
             let deadline = Instant::now() + STATE_TIMEOUT;
             while !is_triggered.load(Ordering::Relaxed) {
-                assert!(Instant::now() < deadline, "the purge has not sent the expected message");
+                assert!(Instant::now() < deadline, "the truncation has not sent the expected message");
                 sleep(Duration::from_millis(1)).await;
             }
             rename_repository(REPOSITORY, NEW_NAME).await?;
@@ -46,9 +49,9 @@ impl Simulation {
             self.network.loss_filter.lock().take();
             Ok::<_, Violation>(oid)
         };
-        let purge =
+        let truncation =
             self.send_call(self.get_machine("west-2"), Call::new(REPOSITORY, Request::CollectGarbage));
-        let oid = join(purge, push_under_new_name).await.1?;
+        let oid = join(truncation, push_under_new_name).await.1?;
         sleep(REACTION_TIME).await;
         for node in FOUNDER_NAMES {
             let request = Request::ReadHistory { ref_name: REF_NAMES[0].into() };
@@ -61,23 +64,23 @@ impl Simulation {
 }
 
 #[test]
-fn purge_whose_prepare_is_delayed_beyond_a_rename_keeps_the_later_history() {
+fn truncation_whose_prepare_is_delayed_beyond_a_rename_keeps_the_later_history() {
     run_sequence(&[], 1, async |simulation| {
         let is_trigger = |message: &Message| match message {
             Message::Prepare { names, .. } => names[0].as_str() == HORIZON_NAME,
             _ => false,
         };
-        simulation.check_purge_across_rename(is_trigger).await
+        simulation.check_truncation_across_rename(is_trigger).await
     });
 }
 
 #[test]
-fn purge_whose_accept_is_delayed_beyond_a_rename_keeps_the_later_history() {
+fn truncation_whose_accept_is_delayed_beyond_a_rename_keeps_the_later_history() {
     run_sequence(&[], 1, async |simulation| {
         let is_trigger = |message: &Message| match message {
             Message::Accept { vote, .. } => vote.transaction.writes[0].name.as_str() == HORIZON_NAME,
             _ => false,
         };
-        simulation.check_purge_across_rename(is_trigger).await
+        simulation.check_truncation_across_rename(is_trigger).await
     });
 }

@@ -59,7 +59,7 @@ fn data_expires_on_time_although_every_disk_is_replaced() {
 #[test]
 fn ages_accumulate_across_reboots_and_exclude_the_downtime() {
     run_sequence(&[], 1, async |simulation| {
-        // The check of the history knows only purges with a retention of 0.
+        // The check of the history knows only truncations with a retention of 0.
         simulation.recorder.borrow_mut().end_period();
         let oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
         simulation.push_commit("east-1", REPOSITORY, true).await?;
@@ -75,7 +75,7 @@ fn ages_accumulate_across_reboots_and_exclude_the_downtime() {
 
         let started_at = Instant::now();
         simulation.collect_with_retention("east-1", Some(Duration::from_secs(40))).await.unwrap();
-        assert!(started_at.elapsed() < REACTION_TIME, "the purge has waited for a proof");
+        assert!(started_at.elapsed() < REACTION_TIME, "the truncation has waited for a proof");
         assert!(!simulation.is_retained(&oid).await?);
         Ok(())
     });

@@ -325,7 +325,7 @@ pub(super) const MUTATIONS: &[Mutation] = &[
         substitutions: &[["replication/maintenance", "self.settle_transaction(&transaction, max_age);", ""]],
     },
     Mutation {
-        name: "purge-skips-own-directory",
+        name: "vacuum-skips-own-directory",
         expectation: Stuck,
         substitutions: &[[
             "replication/maintenance",

@@ -1,4 +1,4 @@
-//! Expires and purges entries whose ages and dates the tests set.
+//! Expires and truncates entries whose ages and dates the tests set.
 
 use std::time::Duration;
 
@@ -92,7 +92,7 @@ async fn expires_an_entry_once_three_replicas_have_observed_the_retention() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn refuses_a_purge_until_the_age_of_an_old_entry_is_proven() {
+async fn refuses_a_truncation_until_the_age_of_an_old_entry_is_proven() {
     let (nodes, replicas, _) = create_history(1).await;
     let max_retention = nodes[0].cluster.context.config.retention;
     for replica in &replicas {
@@ -115,7 +115,7 @@ async fn refuses_a_purge_until_the_age_of_an_old_entry_is_proven() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn purges_more_refs_than_the_register_holds() {
+async fn truncates_more_refs_than_the_register_holds() {
     let (_nodes, replicas, names) = create_history(1200).await;
     let backup = read_rows(&replicas[4]);
     set_row_ages(&replicas[..3], HOUR).await;
@@ -130,7 +130,7 @@ async fn purges_more_refs_than_the_register_holds() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn keeps_an_entry_that_repeats_a_purged_version_after_a_recovery() {
+async fn keeps_an_entry_that_repeats_a_truncated_version_after_a_recovery() {
     let (_nodes, replicas, names) = create_history(1).await;
     let rows = read_rows(&replicas[0]);
     set_row_ages(&replicas, HOUR).await;

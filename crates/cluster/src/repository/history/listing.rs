@@ -19,7 +19,7 @@ use crate::retention::{Observations, RunningTime};
 use crate::rpc::{Rpc, RpcResult};
 use crate::tables::history::entries::{HistoryEntry, build_key, encode_entry, is_expired, scan_entries};
 use crate::tables::registers::horizon::Horizon;
-use crate::tables::registers::version_horizon::{Purges, RefHorizon, VERSION_HORIZON_NAME};
+use crate::tables::registers::version_horizon::{RefHorizon, Truncations, VERSION_HORIZON_NAME};
 use crate::{Error, Repository, Result};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -80,7 +80,7 @@ pub(crate) struct EntryPage {
     /// All that the replica has from `start_version` to the request's `end_version`, newest first.
     entries: Vec<HistoryEntry>,
     start_version: u64,
-    /// The replica may have dropped the entries that these two purge.
+    /// The replica may have dropped the entries that these two truncate.
     horizon: Horizon,
     #[serde(with = "refquorum_types::added_field")]
     ref_horizon: RefHorizon,
@@ -115,7 +115,7 @@ impl ListEntries {
                 HistoryEntry::new(value.version, value.oid, value.cause, time).apply_context(context),
             );
         }
-        let Purges { horizon, versions } = Purges::from_registers(&handle.get_registers())?;
+        let Truncations { horizon, versions } = Truncations::from_registers(&handle.get_registers())?;
         Ok(EntryPage { entries, start_version, horizon, ref_horizon: versions.get_ref_horizon(&self.name) })
     }
 }
@@ -135,16 +135,16 @@ impl Rpc for ListEntries {
 }
 
 impl EntryPage {
-    /// Returns whether the page has the applied change of every version in its range. A purged entry does not count,
+    /// Returns whether the page has the applied change of every version in its range. A truncated entry does not count,
     /// because a replica that has missed a later Accept of the transaction dates it too early.
     fn is_contiguous(&self, end_version: u64, horizon: Horizon) -> bool {
         let exact_entries = self.entries.iter().filter(|entry| {
-            entry.new_oid.is_some() && !horizon.is_purged(entry) && !self.ref_horizon.is_purged(entry)
+            entry.new_oid.is_some() && !horizon.is_truncated(entry) && !self.ref_horizon.is_truncated(entry)
         });
         exact_entries.map(|entry| entry.version).eq((self.start_version..end_version).rev())
     }
 
-    /// Returns the unpurged entry with the highest priority of each version, in the range that all `pages` cover.
+    /// Returns the untruncated entry with the highest priority of each version, in the range that all `pages` cover.
     /// A version of a divergence has one for each side.
     fn merge_pages(pages: Vec<Self>, horizon: Horizon) -> Self {
         let start_version = pages.iter().map(|page| page.start_version).max().unwrap_or(0);
@@ -152,7 +152,7 @@ impl EntryPage {
         let ref_horizon = pages.iter().map(|page| page.ref_horizon).max().unwrap_or_default();
         let mut entries: Vec<_> = pages.into_iter().flat_map(|page| page.entries).collect();
         entries.retain(|entry| {
-            entry.version >= start_version && !horizon.is_purged(entry) && !ref_horizon.is_purged(entry)
+            entry.version >= start_version && !horizon.is_truncated(entry) && !ref_horizon.is_truncated(entry)
         });
         entries.sort_by_key(|entry| Reverse((entry.version, entry.get_priority())));
         let mut merged = Vec::<HistoryEntry>::new();
@@ -181,7 +181,7 @@ fn confirm_successors(entries: &mut [HistoryEntry], next: &mut (u64, Option<Obje
 /// Returns whether `entry` gives a change. One without a `new_oid` takes it from the next entry, which is certain
 /// to exist only within the `retention`.
 fn is_listed(entry: &HistoryEntry, horizon: Horizon, now: SystemTime, retention: Duration) -> bool {
-    !horizon.is_purged(entry)
+    !horizon.is_truncated(entry)
         && (entry.new_oid.is_some() || !is_expired(entry.get_change_time(), now, retention))
 }
 
@@ -276,13 +276,13 @@ impl Repository {
         Ok(EntryPage::merge_pages(pages.into_iter().map(|(_, page)| page).collect(), horizon))
     }
 
-    /// Removes the entries that three voters lack: those of votes, and all once a purge has relied on that.
+    /// Removes the entries that three voters lack: those of votes, and all once a truncation has relied on that.
     async fn remove_orphaned_entries(&self, name: &RefName, page: &mut EntryPage) -> Result<()> {
         let (Repositories { context, collector, .. }, repository) = (&*self.repositories, &self.handle.id);
         let mut orphaned_versions = Vec::new();
         if context.uses_running_time() {
-            let purges = Purges::from_registers(&self.handle.get_registers())?;
-            let checks_all = purges.get_partial_purge_id().is_some();
+            let truncations = Truncations::from_registers(&self.handle.get_registers())?;
+            let checks_all = truncations.get_partial_truncation_id().is_some();
             let is_candidate =
                 |entry: &&HistoryEntry| entry.had_majority() && (checks_all || entry.new_oid.is_none());
             let entries: Vec<_> = page.entries.iter().filter(is_candidate).collect();
@@ -294,7 +294,7 @@ impl Repository {
                 collector.observe_rows(repository, entries.iter().map(build_row).collect(), is_final).await;
             let orphans = entries.iter().zip(results).filter(|(_, result)| result.is_orphaned());
             orphaned_versions.extend(orphans.map(|(entry, _)| entry.version));
-        } else if collector.has_recent_purge(page.horizon) {
+        } else if collector.has_recent_truncation(page.horizon) {
             let entries = page.entries.iter().map(|entry| (name.clone(), entry.clone())).collect();
             let failed_votes = collector.select_failed_votes(repository, entries).await;
             orphaned_versions.extend(failed_votes.iter().map(|(_, entry)| entry.version));
@@ -317,7 +317,7 @@ mod tests {
         let (name, time) = (RefName::from_trusted("refs/heads/a"), SystemTime::UNIX_EPOCH);
         let mut entries =
             vec![decode_entry(&build_key(&name, 9), &encode_value(&(build_oid(3), time))).unwrap()];
-        // One replica merged value 3 after a purge had raised its version to 9, and another skipped value 2.
+        // One replica merged value 3 after a truncation had raised its version to 9, and another skipped value 2.
         for (new_version, old, new) in [(9u64, 0, 3), (3, 1, 3), (2, 1, 2), (1, 0, 1)] {
             let key = [&b"hrefs/heads/a\0"[..], &(!new_version).to_be_bytes()].concat();
             entries.push(decode_entry(&key, &encode_value(&(build_oid(old), build_oid(new), time))).unwrap());

@@ -1,5 +1,5 @@
 //! Makes three replicas apply every committed transaction durably. One read decides them on one replica only, and a
-//! majority without that replica would propose them again with a later time and purge count.
+//! majority without that replica would propose them again with a later time and truncation count.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -6,15 +6,15 @@ mod expiry_tests;
 mod listing;
 mod majority_read;
 mod objects;
-mod partial_purge;
-pub(crate) mod purge;
+mod partial_truncation;
 #[cfg(test)]
 mod tests;
+pub(crate) mod truncation;
 pub(crate) mod version_horizon;
 
 pub(crate) use self::listing::ListEntries;
 pub use self::listing::{HistoryCursor, HistoryPage, RefChange};
 pub(crate) use self::majority_read::ReadDurably;
 pub(crate) use self::objects::{FindObjects, SearchScope};
-pub(crate) use self::partial_purge::ListPurgeCandidates;
-pub(crate) use self::version_horizon::DeletePurgedEntries;
+pub(crate) use self::partial_truncation::ListTruncationCandidates;
+pub(crate) use self::version_horizon::DeleteTruncatedEntries;

@@ -1,4 +1,4 @@
-//! Orders a purge with a transaction whose Accept is delayed or misdated.
+//! Orders a truncation with a transaction whose Accept is delayed or misdated.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,8 +51,8 @@ fn build_deletion(repository: &Repository, name: &RefName) -> Vote {
     let deletion = UpdateRequest { commands, ..UpdateRequest::default() }.build_transaction(id, &registers);
     let epoch = context.membership.get_voting_group(repository.get_id().group).unwrap().epoch;
     let ballot = Ballot { epoch, round: context.ballot_clock.get_round() + 1, proposer: id.proposer };
-    let purge_count = repository.handle.purge_count.get_count();
-    let accept_time = repository.handle.lock_replica().get_host_mut().get_accept_time(purge_count);
+    let truncation_count = repository.handle.truncation_count.get_count();
+    let accept_time = repository.handle.lock_replica().get_host_mut().get_accept_time(truncation_count);
     Vote { ballot, transaction: Arc::new(deletion), accept_time }
 }
 
@@ -79,7 +79,7 @@ async fn assert_history(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn keeps_an_update_that_was_built_before_a_purge() {
+async fn keeps_an_update_that_was_built_before_a_truncation() {
     let (_nodes, replicas, name, oid) = create_tag().await;
     let vote = build_deletion(&replicas[0], &name);
     TestNode::collect_garbage(&replicas[0], Some(Duration::ZERO)).await.unwrap();
@@ -91,7 +91,7 @@ async fn keeps_an_update_that_was_built_before_a_purge() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn purges_a_change_that_is_dated_after_the_purge() {
+async fn truncates_a_change_that_is_dated_after_the_truncation() {
     let (_nodes, replicas, name, _) = create_tag().await;
     let mut vote = build_deletion(&replicas[0], &name);
     vote.accept_time.as_mut().unwrap().unix_time += Duration::from_hours(1);
@@ -102,11 +102,11 @@ async fn purges_a_change_that_is_dated_after_the_purge() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn purges_an_entry_whose_count_exceeds_that_of_the_register() {
+async fn truncates_an_entry_whose_count_exceeds_that_of_the_register() {
     let (_nodes, replicas, name, _) = create_tag().await;
     let mut vote = build_deletion(&replicas[0], &name);
-    // A recovery has lost three purges of epoch 0, and no replica has their count in memory.
-    vote.accept_time.as_mut().unwrap().purge_count = 3;
+    // A recovery has lost three truncations of epoch 0, and no replica has their count in memory.
+    vote.accept_time.as_mut().unwrap().truncation_count = 3;
     deliver_accept(&replicas, &vote);
     wait_until("the tag is deleted", || replicas[0].get_local_refs().get_ref(name.as_str()).is_none()).await;
     TestNode::collect_garbage(&replicas[0], Some(Duration::ZERO)).await.unwrap();
@@ -114,19 +114,19 @@ async fn purges_an_entry_whose_count_exceeds_that_of_the_register() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn prepares_a_new_ballot_after_a_peer_reports_a_purge() {
+async fn prepares_a_new_ballot_after_a_peer_reports_a_truncation() {
     // The creation leaves the first replica a held ballot for the tag.
     let (_nodes, replicas, name, oid) = create_tag().await;
     let (handle, names) = (&replicas[0].handle, [name.clone()]);
     let expected = handle.get_registers().get_value(name.as_str()).cloned();
     let commands = vec![Command { name: name.clone(), expected, new: None }];
     let (sender, outcome) = tokio::sync::oneshot::channel();
-    handle.purge_count.raise_count(1);
+    handle.truncation_count.raise_count(1);
     let voted_values = replicas[0].repositories.replicas.call_replica(handle, 0, move |replica| {
         replica.start_update(UpdateRequest { commands, ..UpdateRequest::default() }, sender);
         replica.list_voted_values(&names)
     });
-    // Without a Prepare, a vote with the new count could be for a value that the purge has removed.
+    // Without a Prepare, a vote with the new count could be for a value that the truncation has removed.
     assert_eq!(voted_values.await, []);
     assert_eq!(outcome.await.unwrap(), UpdateOutcome::Committed);
     assert_history(&replicas, &name, &[(oid, None), (None, oid)]).await;

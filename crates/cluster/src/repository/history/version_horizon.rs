@@ -16,11 +16,11 @@ use crate::tables::registers::version_horizon::{
 };
 use crate::{ConfirmedRepository, Repositories, Result};
 
-/// Makes a voter durably delete the entries that a committed horizon purges.
+/// Makes a voter durably delete the entries that a committed horizon truncates.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct DeletePurgedEntries(RepositoryId, VersionHorizon);
+pub(crate) struct DeleteTruncatedEntries(RepositoryId, VersionHorizon);
 
-impl Rpc for DeletePurgedEntries {
+impl Rpc for DeleteTruncatedEntries {
     const PATH: &'static str = "/delete-purged-entries";
     const TIMEOUT: Duration = Duration::from_hours(1);
     type Service = Repositories;
@@ -30,7 +30,7 @@ impl Rpc for DeletePurgedEntries {
         let Self(repository, horizon) = self;
         repositories
             .replicas
-            .read_as_voter(&repository, move |replica| horizon.delete_purged_entries(replica))
+            .read_as_voter(&repository, move |replica| horizon.delete_truncated_entries(replica))
             .await
     }
 }
@@ -48,7 +48,7 @@ impl ConfirmedRepository {
                 merged_refs.insert(name.clone(), old_horizon.get_ref_horizon(name).max(*horizon));
             }
             if merged_refs.keys().map(estimate_ref_size).sum::<usize>() > MAX_HORIZON_SIZE {
-                let request = DeletePurgedEntries(repository.clone(), old_horizon);
+                let request = DeleteTruncatedEntries(repository.clone(), old_horizon);
                 let count = repositories.call_all_voters(repository.group, request).count().await;
                 if count < QUORUM_SIZE {
                     let cause =
@@ -57,8 +57,8 @@ impl ConfirmedRepository {
                 }
                 merged_refs.clone_from(refs);
             }
-            let purge_id = Some(repositories.context.environment.generate_random());
-            Ok(Some(encode_value(&VersionHorizon { purge_id, refs: merged_refs }).into()))
+            let truncation_id = Some(repositories.context.environment.generate_random());
+            Ok(Some(encode_value(&VersionHorizon { truncation_id, refs: merged_refs }).into()))
         };
         self.update_horizon_register(VERSION_HORIZON_NAME, build_value).await
     }

@@ -7,14 +7,14 @@ use refquorum_replication::{Guard, Rejection, TransactionId, UpdateOutcome};
 
 use super::Update;
 use super::large_updates::UpdatePermit;
-use crate::replica_host::claims::Claim;
+use crate::replica_host::intents::Intent;
 use crate::repository::confirmed::{GuardedRequest, GuardedSnapshot};
 use crate::{ConfirmedRepository, Error, Result};
 
 /// Bounds the transactions of one update whose refs change their versions but keep the expected values.
 const MAX_SUPERSEDED_COUNT: usize = 16;
 /// A push releases the turn of its ref if the node that has proxied it does not answer in this time.
-const CLAIM_TURN_TIMEOUT: Duration = Duration::from_millis(50);
+const INTENT_TURN_TIMEOUT: Duration = Duration::from_millis(50);
 
 fn build_lock_error() -> Error {
     Error::Overloaded("another large update of the repository has taken the lock".into())
@@ -46,8 +46,8 @@ impl Update<'_> {
                 self.reject_commands(vec![(self.commands.len() - 1, Rejection::Stale { actual: None })]);
                 continue;
             }
-            let (request, claim) = self.build_transaction(snapshot, &permit).await;
-            self.claim_transaction(&claim).await?;
+            let (request, intent) = self.build_transaction(snapshot, &permit).await;
+            self.declare_intent(&intent).await?;
             match confirmed.propose_update(request).await? {
                 UpdateOutcome::Committed => break,
                 UpdateOutcome::Rejected(rejections) if matches!(rejections.last(), Some((index, Rejection::Stale { .. })) if *index == self.commands.len()) =>
@@ -62,7 +62,7 @@ impl Update<'_> {
                 }
                 UpdateOutcome::Unknown if self.repository.has_left_seat() => {
                     let is_committed =
-                        Box::pin(repositories.claims.settle_claim(&claim, context.node_id)).await?;
+                        Box::pin(repositories.intents.settle_intent(&intent, context.node_id)).await?;
                     return if is_committed { Ok(()) } else { Err(Error::Moved) };
                 }
                 UpdateOutcome::Unknown => return Err(Error::from_unknown_update()),
@@ -71,12 +71,12 @@ impl Update<'_> {
         Ok(())
     }
 
-    /// Returns a request that can commit only as the transaction of the claim.
+    /// Returns a request that can commit only as the transaction of the intent.
     async fn build_transaction(
         &self,
         snapshot: GuardedSnapshot,
         permit: &UpdatePermit<'_>,
-    ) -> (GuardedRequest, Claim) {
+    ) -> (GuardedRequest, Intent) {
         let context = &self.repository.repositories.context;
         let mut commands = self.clone_commands();
         commands.extend(permit.build_release_command());
@@ -91,14 +91,14 @@ impl Update<'_> {
             move || (Arc::new(request.update.build_transaction(id, snapshot.get_registers())), request);
         let (transaction, mut request) = self.run_sized_task(build_transaction).await;
         request.update.fixed_transaction = Some(transaction.clone());
-        (request, Claim { repository: self.repository.handle.id.clone(), transaction })
+        (request, Intent { repository: self.repository.handle.id.clone(), transaction })
     }
 
-    /// Asks the node that has proxied the update, if there is one, for the permission to propose `claim`.
-    async fn claim_transaction(&mut self, claim: &Claim) -> Result<()> {
+    /// Asks the node that has proxied the update, if there is one, for the permission to propose `intent`.
+    async fn declare_intent(&mut self, intent: &Intent) -> Result<()> {
         let Some(write) = self.writer.proxied_write else { return Ok(()) };
-        let mut grant = self.repository.repositories.claims.claim_transaction(write, claim.clone());
-        if let Ok(result) = tokio::time::timeout(CLAIM_TURN_TIMEOUT, &mut grant).await {
+        let mut grant = self.repository.repositories.intents.declare_intent(write, intent.clone());
+        if let Ok(result) = tokio::time::timeout(INTENT_TURN_TIMEOUT, &mut grant).await {
             return result;
         }
         self.turn = None;

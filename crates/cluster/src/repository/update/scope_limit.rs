@@ -11,7 +11,7 @@ use crate::repository::receipts::build_register_prefix;
 use crate::{ConfirmedRepository, Error, Result};
 
 /// Tokens for a whole namespace leave `max_refs_size` divided by this to all others. The rest exceeds the size
-/// from which tombstones are purged early.
+/// from which tombstones are vacuumed early.
 const RESERVE_DIVISOR: usize = 16;
 
 /// The sizes of the registers under some prefixes.
@@ -20,7 +20,7 @@ struct ScopeUsage {
     live_size: usize,
     tombstone_size: usize,
     /// The tombstone size of the prefix that has most of it, and the directory of that prefix.
-    purge_candidate: Option<(usize, RefName)>,
+    vacuum_candidate: Option<(usize, RefName)>,
 }
 
 /// Returns `None` if the registers exceed `max_size`.
@@ -38,7 +38,7 @@ fn measure_scope(registers: &Registers, prefixes: &[Arc<str>], max_size: usize) 
         }
         let directory = prefix.rsplit_once('/').map(|(directory, _)| RefName::from_trusted(directory));
         let candidate = directory.map(|directory| (usage.tombstone_size - previous_size, directory));
-        usage.purge_candidate = usage.purge_candidate.max(candidate);
+        usage.vacuum_candidate = usage.vacuum_candidate.max(candidate);
     }
     Some(usage)
 }
@@ -99,7 +99,7 @@ impl ConfirmedRepository {
         }
     }
 
-    async fn purge_tombstones(&self, directory: RefName) -> Result<()> {
+    async fn vacuum_tombstones(&self, directory: RefName) -> Result<()> {
         let snapshot = self.take_snapshot()?;
         let value = snapshot.get_registers().get_value(directory.as_str()).cloned();
         let commands = vec![Command { name: directory, expected: value.clone(), new: value }];
@@ -119,7 +119,7 @@ fn compute_growth_under(prefixes: &[Arc<str>], command: &Command) -> usize {
 
 impl Update<'_> {
     /// Fails the commands that enlarge the token's scope if they take it above the limit. Its tombstones may add
-    /// half of the limit, and are then purged.
+    /// half of the limit, and are then vacuumed.
     pub(super) async fn check_scope_limit(&mut self, repository: &ConfirmedRepository) -> Result<()> {
         let (writer, limits) = (self.writer, &repository.repositories.context.config.limits);
         if !writer.namespace_prefixes.is_empty() {
@@ -131,8 +131,8 @@ impl Update<'_> {
         let usage = self
             .check_live_size(repository, prefixes, max_size, get_growth, RefError::ScopeFull { max_size })
             .await?;
-        if let Some((_, directory)) = usage.purge_candidate.filter(|_| usage.tombstone_size > max_size / 2) {
-            Box::pin(repository.purge_tombstones(directory)).await?;
+        if let Some((_, directory)) = usage.vacuum_candidate.filter(|_| usage.tombstone_size > max_size / 2) {
+            Box::pin(repository.vacuum_tombstones(directory)).await?;
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ use crate::NodeContext;
 use crate::encoding::{decode_value, encode_value};
 use crate::retention::RunningTime;
 use crate::tables::keys::HISTORY_PREFIX;
-use crate::tables::registers::version_horizon::Purges;
+use crate::tables::registers::version_horizon::Truncations;
 
 /// Ends each key, except those that version 0.1.0 wrote.
 const KEY_SUFFIX: u8 = 1;
@@ -32,8 +32,9 @@ pub(crate) struct HistoryEntry {
     pub transaction_time: Option<SystemTime>,
     /// The value that replaced `oid`, if the replica has applied the transaction.
     pub new_oid: Option<Option<ObjectId>>,
-    /// The purges of the whole history that preceded the transaction.
-    pub purge_count: u128,
+    /// The truncations of the whole history that preceded the transaction.
+    #[serde(rename = "purge_count")]
+    pub truncation_count: u128,
     /// The value that replaces `oid` in a transaction for which the replica has voted, and which may have failed.
     #[serde(with = "refquorum_types::added_field")]
     pub voted_oid: Option<Option<ObjectId>>,
@@ -67,8 +68,9 @@ struct StoredEntry {
     transaction_time: Option<SystemTime>,
     #[serde(with = "refquorum_types::added_field")]
     new_oid: Option<Option<ObjectId>>,
+    #[serde(rename = "purge_count")]
     #[serde(with = "refquorum_types::added_field")]
-    purge_count: u128,
+    truncation_count: u128,
     #[serde(with = "refquorum_types::added_field")]
     observed_at: RunningTime,
     #[serde(with = "refquorum_types::added_field")]
@@ -89,7 +91,7 @@ impl HistoryEntry {
         };
         let transaction_time =
             Some(accept_time.map_or(time, |accept| SystemTime::UNIX_EPOCH + accept.unix_time));
-        let purge_count = accept_time.unwrap_or_default().purge_count;
+        let truncation_count = accept_time.unwrap_or_default().truncation_count;
         let (next_oid, recovery_epoch, observed_at) = Default::default();
         Self {
             version,
@@ -98,7 +100,7 @@ impl HistoryEntry {
             next_oid,
             transaction_time,
             new_oid,
-            purge_count,
+            truncation_count,
             voted_oid,
             recovery_epoch,
             observed_at,
@@ -146,7 +148,7 @@ impl HistoryEntry {
         (
             self.new_oid.is_some(),
             self.next_oid.is_some(),
-            self.purge_count,
+            self.truncation_count,
             self.transaction_time,
             Reverse(self.time),
         )
@@ -174,8 +176,16 @@ pub(crate) fn build_end_key(key: &[u8]) -> Vec<u8> {
 
 /// `observed_at` is a time of the storage that receives the value.
 pub(crate) fn encode_entry(entry: &HistoryEntry, observed_at: RunningTime) -> Vec<u8> {
-    let HistoryEntry { oid, time, transaction_time, new_oid, purge_count, voted_oid, recovery_epoch, .. } =
-        *entry;
+    let HistoryEntry {
+        oid,
+        time,
+        transaction_time,
+        new_oid,
+        truncation_count,
+        voted_oid,
+        recovery_epoch,
+        ..
+    } = *entry;
     match entry.next_oid {
         Some(next_oid) => encode_value(&FirstReleaseEntry { oid, next_oid, time, observed_at }),
         None => encode_value(&StoredEntry {
@@ -183,7 +193,7 @@ pub(crate) fn encode_entry(entry: &HistoryEntry, observed_at: RunningTime) -> Ve
             time,
             transaction_time,
             new_oid,
-            purge_count,
+            truncation_count,
             observed_at,
             voted_oid,
             recovery_epoch,
@@ -213,7 +223,7 @@ pub(crate) fn decode_entry(key: &[u8], value: &[u8]) -> io::Result<HistoryEntry>
             time,
             transaction_time,
             new_oid,
-            purge_count,
+            truncation_count,
             observed_at,
             voted_oid,
             recovery_epoch,
@@ -225,7 +235,7 @@ pub(crate) fn decode_entry(key: &[u8], value: &[u8]) -> io::Result<HistoryEntry>
             next_oid: None,
             transaction_time,
             new_oid,
-            purge_count,
+            truncation_count,
             voted_oid,
             recovery_epoch,
             observed_at,
@@ -246,11 +256,11 @@ pub(crate) fn scan_entries(
     page.iter().map(|(key, value)| decode_entry(key, value)).collect()
 }
 
-/// Returns the newest unpurged entry with the value of `expected`, from its version to below `end_version`.
+/// Returns the newest untruncated entry with the value of `expected`, from its version to below `end_version`.
 pub(crate) fn find_retained_entry(
     storage: &Storage,
     repository: &RepositoryId,
-    purges: &Purges,
+    truncations: &Truncations,
     name: &RefName,
     expected: &HistoryEntry,
     mut end_version: u64,
@@ -259,7 +269,9 @@ pub(crate) fn find_retained_entry(
         let limit = PAGE_SIZE.min((end_version - expected.version).try_into().unwrap_or(PAGE_SIZE));
         let entries = scan_entries(storage, repository, name, end_version, limit)?;
         let found = entries.iter().find(|entry| {
-            entry.version >= expected.version && entry.oid == expected.oid && !purges.is_purged(name, entry)
+            entry.version >= expected.version
+                && entry.oid == expected.oid
+                && !truncations.is_truncated(name, entry)
         });
         match entries.last() {
             Some(last) if found.is_none() && last.version > expected.version => end_version = last.version,
@@ -317,18 +329,19 @@ impl EarliestStart {
     }
 }
 
-/// Deletes the indexed entries that are purged or for which `is_expired` holds. The result covers the other entries that
-/// have an object.
+/// Deletes the indexed entries that are truncated or for which `is_expired` holds. The result covers the other
+/// entries that have an object.
 pub(crate) fn prune_history(
     storage: &Storage,
     repository: &RepositoryId,
     is_expired: impl Fn(&HistoryEntry) -> bool,
 ) -> io::Result<EarliestStart> {
-    let (mut earliest_start, purges) = (EarliestStart::default(), Purges::read_stored(storage, repository)?);
+    let (mut earliest_start, truncations) =
+        (EarliestStart::default(), Truncations::read_stored(storage, repository)?);
     visit_entries(storage, repository, |entries| {
         let mut batch = StateBatch::new();
         for (key, entry) in entries {
-            if is_expired(entry) || purges.is_purged(&decode_name(key)?, entry) {
+            if is_expired(entry) || truncations.is_truncated(&decode_name(key)?, entry) {
                 batch.delete_key(key);
             } else if entry.oid.is_some() {
                 earliest_start.add_entry(entry);

@@ -56,7 +56,7 @@ pub(crate) fn delete_fallback_value(batch: &mut StateBatch, history_key: &[u8]) 
 
 /// Adds the fallback values for the records of `step` to their `batch`.
 pub(crate) fn record_fallback_values(batch: &mut StateBatch, step: &Step<'_>, objects: &ObjectStore) {
-    let Step { context, records, purge_count, .. } = *step;
+    let Step { context, records, truncation_count, .. } = *step;
     let is_absent =
         |oid: Option<ObjectId>| oid.is_some_and(|oid| !objects.touch_objects(&[oid]).unwrap_or(false));
     let mut changes = Vec::new();
@@ -80,7 +80,7 @@ pub(crate) fn record_fallback_values(batch: &mut StateBatch, step: &Step<'_>, ob
     for (name, version, register, new_oid) in changes {
         let oid = register.and_then(Register::get_oid);
         let entry = HistoryEntry {
-            purge_count,
+            truncation_count,
             observed_at,
             new_oid: Some(new_oid),
             ..HistoryEntry::new(version, oid, ReplacementCause::Missed, time).apply_context(context)

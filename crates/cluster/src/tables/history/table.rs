@@ -17,7 +17,7 @@ use crate::retention::{Observation, RunningTime};
 use crate::tables::keys::HISTORY_PREFIX;
 use crate::tables::registers::catalog::{ROOT_NAME, is_deletion_marker};
 use crate::tables::registers::horizon::{HORIZON_NAME, Horizon};
-use crate::tables::registers::version_horizon::{Purges, VERSION_HORIZON_NAME};
+use crate::tables::registers::version_horizon::{Truncations, VERSION_HORIZON_NAME};
 use crate::tables::{
     DerivedTable, ReplicaView, Row, RowPage, RowRange, RowSummary, Snapshots, Step, find_newest_register,
     find_register,
@@ -46,14 +46,14 @@ fn observe_creation(
     name: &RefName,
     expected: &HistoryEntry,
 ) -> io::Result<Observation> {
-    let ReplicaView { storage, repository, purges, now, .. } = *replica;
+    let ReplicaView { storage, repository, truncations, now, .. } = *replica;
     if expected.new_oid.is_none()
-        && let Some(entry) = find_retained_entry(storage, repository, purges, name, expected, u64::MAX)?
+        && let Some(entry) = find_retained_entry(storage, repository, truncations, name, expected, u64::MAX)?
     {
         return Ok(Observation::Age(entry.observed_at.compute_age(now)));
     }
     let may_be_equal = |entry: &HistoryEntry| {
-        entry.oid.is_none() && entry.new_oid.is_none() && !purges.is_purged(name, entry)
+        entry.oid.is_none() && entry.new_oid.is_none() && !truncations.is_truncated(name, entry)
     };
     let earlier_entries = scan_entries(storage, repository, name, expected.version, 1)?;
     Ok(if earlier_entries.iter().any(may_be_equal) { Observation::Unknown } else { Observation::Absent })
@@ -77,7 +77,7 @@ impl DerivedTable for HistoryTable {
                 Record::Replaced(ReplacedValue { name, version, oid, cause }) if has_history(name) => {
                     let needs_entry = match cause {
                         ReplacementCause::Missed => false,
-                        // A value that is merged together with a purge may be one that the purge has removed.
+                        // A value that is merged together with a truncation may be one that the truncation has removed.
                         ReplacementCause::Resolved => !has_new_horizon,
                         ReplacementCause::Applied { .. } | ReplacementCause::Voted { .. } => true,
                     };
@@ -85,7 +85,7 @@ impl DerivedTable for HistoryTable {
                         let entry = HistoryEntry::new(*version, *oid, *cause, step.get_date());
                         let mut entry = entry.apply_context(context);
                         if *cause == ReplacementCause::Resolved {
-                            entry.purge_count = step.purge_count;
+                            entry.truncation_count = step.truncation_count;
                         }
                         batch.put_key(
                             &build_key(name, *version),
@@ -126,7 +126,7 @@ impl DerivedTable for HistoryTable {
         let (name, expected) = (decode_name(key)?, decode_entry(key, value)?);
         let stored = replica.storage.get_state(replica.repository, key)?;
         let entry = stored.map(|value| decode_entry(key, &value)).transpose()?;
-        match entry.filter(|entry| !replica.purges.is_purged(&name, entry)) {
+        match entry.filter(|entry| !replica.truncations.is_truncated(&name, entry)) {
             // After a recovery, a ref can repeat a version with another value.
             Some(entry) if entry.oid == expected.oid || entry.next_oid.is_some() => {
                 Ok(Observation::Age(entry.observed_at.compute_age(replica.now)))
@@ -201,14 +201,14 @@ impl DerivedTable for HistoryTable {
         &self,
         (key, value): &Row,
         local: Option<&Row>,
-        purges: &Purges,
+        truncations: &Truncations,
     ) -> io::Result<bool> {
         let (name, entry) = (decode_name(key)?, decode_entry(key, value)?);
         let is_preferred = |local: HistoryEntry| {
-            (purges.is_purged(&name, &local) || entry.get_priority() > local.get_priority())
+            (truncations.is_truncated(&name, &local) || entry.get_priority() > local.get_priority())
                 && !entry.contradicts_entry(&local)
         };
         let local = local.map(|(key, value)| decode_entry(key, value)).transpose()?;
-        Ok(!purges.is_purged(&name, &entry) && local.is_none_or(is_preferred))
+        Ok(!truncations.is_truncated(&name, &entry) && local.is_none_or(is_preferred))
     }
 }

@@ -1,4 +1,4 @@
-//! A collection with a shorter retention purges history. A replicated register records that, and counts the
+//! A collection with a shorter retention truncates history. A replicated register records that, and counts the
 //! erasures, because a lagging replica, a restored disk or the destination of a move can still have the data.
 
 use std::io;
@@ -16,10 +16,10 @@ use crate::tables::history::entries::HistoryEntry;
 use crate::tables::{Snapshots, find_register};
 
 /// The register's value has the fields of a [`Horizon`] as big-endian numbers of 64 bits, with the low half of
-/// `purge_count` before its high half. Disk format 3 has only the first.
+/// `truncation_count` before its high half. Disk format 3 has only the first.
 pub(crate) const HORIZON_NAME: &str = "history-horizon";
 
-/// The times, in nanoseconds since the Unix epoch, before which all entries of a repository are purged.
+/// The times, in nanoseconds since the Unix epoch, before which all entries of a repository are truncated.
 /// No field ever decreases.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Horizon {
@@ -28,16 +28,17 @@ pub(crate) struct Horizon {
     /// For all other entries. Only cluster version 6 raises it.
     cluster_time: u64,
     pub erasure_count: u64,
-    /// The purges with a retention of 0. Each removes the entries with a lower count, whatever any clock shows.
+    /// The truncations with a retention of 0. Each removes the entries with a lower count, whatever any clock shows.
     /// The high half is the epoch of the latest one, and the low half counts those of that epoch.
-    pub purge_count: u128,
+    #[serde(rename = "purge_count")]
+    pub truncation_count: u128,
 }
 
-/// The highest committed [`Horizon::purge_count`] that a replica has applied, or that a peer has reported.
+/// The highest committed [`Horizon::truncation_count`] that a replica has applied, or that a peer has reported.
 #[derive(Default)]
-pub(crate) struct KnownPurgeCount(Mutex<u128>);
+pub(crate) struct KnownTruncationCount(Mutex<u128>);
 
-impl KnownPurgeCount {
+impl KnownTruncationCount {
     pub fn get_count(&self) -> u128 {
         *self.0.lock()
     }
@@ -61,12 +62,13 @@ impl Horizon {
             local_time: get_field(0),
             cluster_time: get_field(1),
             erasure_count: get_field(2),
-            purge_count: u128::from(get_field(4)) << u64::BITS | u128::from(get_field(3)),
+            truncation_count: u128::from(get_field(4)) << u64::BITS | u128::from(get_field(3)),
         }
     }
 
     pub fn encode_data(self) -> Bytes {
-        let (low_half, high_half) = (self.purge_count as u64, (self.purge_count >> u64::BITS) as u64);
+        let (low_half, high_half) =
+            (self.truncation_count as u64, (self.truncation_count >> u64::BITS) as u64);
         let fields = [self.local_time, self.cluster_time, self.erasure_count, low_half, high_half];
         fields.map(u64::to_be_bytes).concat().into()
     }
@@ -95,38 +97,39 @@ impl Horizon {
             local_time: self.local_time.max(other.local_time),
             cluster_time: self.cluster_time.max(other.cluster_time),
             erasure_count: self.erasure_count.max(other.erasure_count),
-            purge_count: self.purge_count.max(other.purge_count),
+            truncation_count: self.truncation_count.max(other.truncation_count),
         }
     }
 
-    /// Returns the horizon after a purge with `retention` at the cluster time `now`.
+    /// Returns the horizon after a truncation with `retention` at the cluster time `now`.
     pub fn advance_times(self, now: SystemTime, retention: Duration) -> Self {
         let time = now.checked_sub(retention).map_or(0, convert_to_nanoseconds);
         self.merge_horizon(Self { local_time: time, cluster_time: time, ..self })
     }
 
-    /// Returns the horizon after a purge with a retention of 0 in `epoch`. Its count exceeds those of all earlier
+    /// Returns the horizon after a truncation with a retention of 0 in `epoch`. Its count exceeds those of all earlier
     /// epochs, because a recovery can lose a write of the register and keep entries that have its count.
-    pub fn advance_purge_count(self, epoch: Epoch) -> Self {
-        let purge_count = self.purge_count.max(u128::from(epoch.0) << u64::BITS) + 1;
-        Self { local_time: u64::MAX, purge_count, ..self }
+    pub fn advance_truncation_count(self, epoch: Epoch) -> Self {
+        let truncation_count = self.truncation_count.max(u128::from(epoch.0) << u64::BITS) + 1;
+        Self { local_time: u64::MAX, truncation_count, ..self }
     }
 
-    pub fn is_purged(self, entry: &HistoryEntry) -> bool {
+    pub fn is_truncated(self, entry: &HistoryEntry) -> bool {
         match entry.transaction_time {
             Some(time) => {
-                entry.purge_count < self.purge_count || convert_to_nanoseconds(time) < self.cluster_time
+                entry.truncation_count < self.truncation_count
+                    || convert_to_nanoseconds(time) < self.cluster_time
             }
             None => convert_to_nanoseconds(entry.time) < self.local_time,
         }
     }
 
-    /// Returns the earliest time, since the Unix epoch, of an update whose entry is not purged.
+    /// Returns the earliest time, since the Unix epoch, of an update whose entry is not truncated.
     pub fn get_unix_time(self) -> Duration {
         Duration::from_nanos(self.cluster_time)
     }
 
-    /// Returns the date nearest to `date` that a new entry can have without being purged.
+    /// Returns the date nearest to `date` that a new entry can have without being truncated.
     pub fn limit_date(self, date: SystemTime) -> SystemTime {
         date.max(SystemTime::UNIX_EPOCH + self.get_unix_time())
     }
@@ -152,19 +155,21 @@ mod tests {
     }
 
     #[test]
-    fn purges_the_whole_history_by_count_instead_of_time() {
-        let horizon = Horizon::default().advance_purge_count(Epoch(0));
-        assert!(horizon.is_purged(&build_entry(build_time(u32::MAX.into()))));
-        assert!(!horizon.is_purged(&HistoryEntry { purge_count: 1, ..build_entry(build_time(0)) }));
+    fn truncates_the_whole_history_by_count_instead_of_time() {
+        let horizon = Horizon::default().advance_truncation_count(Epoch(0));
+        assert!(horizon.is_truncated(&build_entry(build_time(u32::MAX.into()))));
+        assert!(!horizon.is_truncated(&HistoryEntry { truncation_count: 1, ..build_entry(build_time(0)) }));
     }
 
     #[test]
-    fn purges_the_entries_with_a_lost_count_of_an_earlier_epoch() {
+    fn truncates_the_entries_with_a_lost_count_of_an_earlier_epoch() {
         let (old_epoch, new_epoch) = (Epoch(1 << 40), Epoch((1 << 40) + 1));
-        let lost_horizon = Horizon::default().advance_purge_count(old_epoch).advance_purge_count(old_epoch);
-        let entry = HistoryEntry { purge_count: lost_horizon.purge_count, ..build_entry(build_time(1)) };
-        let horizon = Horizon::default().advance_purge_count(new_epoch);
-        assert!(!lost_horizon.is_purged(&entry) && horizon.is_purged(&entry));
+        let lost_horizon =
+            Horizon::default().advance_truncation_count(old_epoch).advance_truncation_count(old_epoch);
+        let entry =
+            HistoryEntry { truncation_count: lost_horizon.truncation_count, ..build_entry(build_time(1)) };
+        let horizon = Horizon::default().advance_truncation_count(new_epoch);
+        assert!(!lost_horizon.is_truncated(&entry) && horizon.is_truncated(&entry));
         assert_eq!(Horizon::from_data(Some(&horizon.encode_data())), horizon);
     }
 
@@ -174,8 +179,8 @@ mod tests {
         let horizon = Horizon::from_data(Some(&data));
         let old_entry = HistoryEntry { transaction_time: None, ..build_entry(build_time(900)) };
         let new_entry = build_entry(build_time(1).max(SystemTime::UNIX_EPOCH + horizon.get_unix_time()));
-        assert!(!horizon.is_purged(&old_entry) && !horizon.is_purged(&new_entry));
-        assert!(horizon.advance_times(build_time(3), Duration::from_secs(1)).is_purged(&new_entry));
-        assert!(horizon.advance_purge_count(Epoch(0)).is_purged(&old_entry));
+        assert!(!horizon.is_truncated(&old_entry) && !horizon.is_truncated(&new_entry));
+        assert!(horizon.advance_times(build_time(3), Duration::from_secs(1)).is_truncated(&new_entry));
+        assert!(horizon.advance_truncation_count(Epoch(0)).is_truncated(&old_entry));
     }
 }

@@ -1,7 +1,8 @@
-//! The result of the purges with a retention above 0: for each ref, the version below which its entries are purged.
+//! The result of the truncations with a retention above 0: for each ref, the version below which its entries are
+//! truncated.
 //!
-//! The register has a bounded size. It drops refs only after three replicas have deleted their purged entries, which are
-//! then orphaned on every other replica.
+//! The register has a bounded size. It drops refs only after three replicas have deleted their truncated entries,
+//! which are then orphaned on every other replica.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -27,13 +28,13 @@ const PAGE_SIZE: usize = 1024;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct RefHorizon {
-    /// A later recovery can return the ref to an earlier version, so the entries that follow one are not purged.
+    /// A later recovery can return the ref to an earlier version, so the entries that follow one are not truncated.
     pub recovery_epoch: Option<Epoch>,
     pub end_version: u64,
 }
 
 impl RefHorizon {
-    pub fn is_purged(self, entry: &HistoryEntry) -> bool {
+    pub fn is_truncated(self, entry: &HistoryEntry) -> bool {
         entry.version < self.end_version && entry.recovery_epoch <= self.recovery_epoch
     }
 }
@@ -41,7 +42,8 @@ impl RefHorizon {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct VersionHorizon {
     /// Random for each write of the register, and `None` before the first.
-    pub purge_id: Option<u64>,
+    #[serde(rename = "purge_id")]
+    pub truncation_id: Option<u64>,
     pub refs: BTreeMap<RefName, RefHorizon>,
 }
 
@@ -62,7 +64,7 @@ impl VersionHorizon {
     }
 
     /// Blocks until the deletions are durable.
-    pub fn delete_purged_entries(&self, replica: &ReplicaView<'_>) -> io::Result<()> {
+    pub fn delete_truncated_entries(&self, replica: &ReplicaView<'_>) -> io::Result<()> {
         let ReplicaView { storage, repository, .. } = *replica;
         for (name, horizon) in &self.refs {
             let (prefix, mut start_after) =
@@ -71,7 +73,7 @@ impl VersionHorizon {
                 let page = storage.scan_state(repository, &prefix, Some(&key), PAGE_SIZE)?;
                 let mut batch = StateBatch::new();
                 for (key, value) in &page {
-                    if horizon.is_purged(&decode_entry(key, value)?) {
+                    if horizon.is_truncated(&decode_entry(key, value)?) {
                         batch.delete_key(key);
                     }
                 }
@@ -86,14 +88,14 @@ impl VersionHorizon {
     }
 }
 
-/// All purges of a repository that a replica knows of.
+/// All truncations of a repository that a replica knows of.
 #[derive(Default)]
-pub(crate) struct Purges {
+pub(crate) struct Truncations {
     pub horizon: Horizon,
     pub versions: VersionHorizon,
 }
 
-impl Purges {
+impl Truncations {
     pub fn from_registers(registers: &Registers) -> io::Result<Self> {
         let versions = VersionHorizon::from_value(registers.get_value(VERSION_HORIZON_NAME))?;
         Ok(Self { horizon: Horizon::from_registers(registers), versions })
@@ -113,12 +115,15 @@ impl Purges {
         Ok(Self { horizon, versions: VersionHorizon::from_value(value.as_ref())? })
     }
 
-    pub fn is_purged(&self, name: &RefName, entry: &HistoryEntry) -> bool {
-        self.horizon.is_purged(entry) || self.versions.get_ref_horizon(name).is_purged(entry)
+    pub fn is_truncated(&self, name: &RefName, entry: &HistoryEntry) -> bool {
+        self.horizon.is_truncated(entry) || self.versions.get_ref_horizon(name).is_truncated(entry)
     }
 
-    /// Identifies the latest purge with a retention above 0. Only such a purge relies on the deletion of orphaned entries.
-    pub fn get_partial_purge_id(&self) -> Option<u64> {
-        self.versions.purge_id.or(Some(self.horizon.get_unix_time().as_secs()).filter(|seconds| *seconds > 0))
+    /// Identifies the latest truncation with a retention above 0. Only such a truncation relies on the deletion of
+    /// orphaned entries.
+    pub fn get_partial_truncation_id(&self) -> Option<u64> {
+        self.versions
+            .truncation_id
+            .or(Some(self.horizon.get_unix_time().as_secs()).filter(|seconds| *seconds > 0))
     }
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::retention::Observations;
-use crate::retention::rules::PurgeDecision;
+use crate::retention::rules::TruncationDecision;
 use crate::rpc::{Rpc, RpcResult};
 use crate::tables::history::entries::{HistoryEntry, build_end_key, decode_entry, decode_name, is_expired};
 use crate::tables::keys::HISTORY_PREFIX;
@@ -20,17 +20,17 @@ use crate::tables::{ReplicaView, Row};
 use crate::{ConfirmedRepository, Error, Repositories, Result};
 
 const PAGE_SIZE: usize = 1024;
-/// How long a purge waits for entries that are dated before its retention to reach that age. An age starts shortly
+/// How long a truncation waits for entries that are dated before its retention to reach that age. An age starts shortly
 /// after the date, and omits each restart of its replica.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Asks a voter for those of its next entries that have reached `retention` by their age or their date.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct ListPurgeCandidates {
+pub(crate) struct ListTruncationCandidates {
     repository: RepositoryId,
     start_after: Option<Vec<u8>>,
     retention: Duration,
-    /// The date at which the purge has started.
+    /// The date at which the truncation has started.
     date: SystemTime,
 }
 
@@ -41,7 +41,7 @@ pub(crate) struct CandidatePage {
     end_key: Option<Vec<u8>>,
 }
 
-impl ListPurgeCandidates {
+impl ListTruncationCandidates {
     fn is_dated_older(&self, entry: &HistoryEntry) -> bool {
         is_expired(entry.get_change_time(), self.date, self.retention)
     }
@@ -53,7 +53,7 @@ impl ListPurgeCandidates {
         for (key, value) in page {
             let entry = decode_entry(&key, &value)?;
             if (self.is_dated_older(&entry) || entry.observed_at.compute_age(replica.now) >= self.retention)
-                && !replica.purges.is_purged(&decode_name(&key)?, &entry)
+                && !replica.truncations.is_truncated(&decode_name(&key)?, &entry)
             {
                 rows.push((key, value));
             }
@@ -62,7 +62,7 @@ impl ListPurgeCandidates {
     }
 }
 
-impl Rpc for ListPurgeCandidates {
+impl Rpc for ListTruncationCandidates {
     const PATH: &'static str = "/list-purge-candidates";
     type Service = Repositories;
     type Response = CandidatePage;
@@ -74,12 +74,16 @@ impl Rpc for ListPurgeCandidates {
 }
 
 impl ConfirmedRepository {
-    /// Purges the entries for which three replicas have observed `retention`, and all earlier ones of their refs. Fails
-    /// if that leaves a value that is dated older. Sets `is_purged` once a part has taken effect.
-    pub(super) async fn purge_old_entries(&self, retention: Duration, is_purged: &mut bool) -> Result<()> {
+    /// Truncates the entries for which three replicas have observed `retention`, and all earlier ones of their refs.
+    /// Fails if that leaves a value that is dated older. Sets `is_truncated` once a part has taken effect.
+    pub(super) async fn truncate_old_entries(
+        &self,
+        retention: Duration,
+        is_truncated: &mut bool,
+    ) -> Result<()> {
         let (context, deadline) = (&self.repositories.context, Instant::now() + PROOF_TIMEOUT);
         let (repository, date) = (self.handle.id.clone(), context.estimate_cluster_time());
-        let mut request = ListPurgeCandidates { repository, start_after: None, retention, date };
+        let mut request = ListTruncationCandidates { repository, start_after: None, retention, date };
         let (mut refs, mut size) = (BTreeMap::new(), 0);
         loop {
             let CandidatePage { rows, end_key } = self.read_candidates(&request).await?;
@@ -91,20 +95,20 @@ impl ConfirmedRepository {
             for (name, horizon) in horizons {
                 if size + estimate_ref_size(&name) > MAX_HORIZON_SIZE {
                     self.raise_version_horizon(&refs).await?;
-                    (refs, size, *is_purged) = (BTreeMap::new(), 0, true);
+                    (refs, size, *is_truncated) = (BTreeMap::new(), 0, true);
                 }
                 size += estimate_ref_size(&name);
                 refs.insert(name, horizon);
             }
             if request.start_after.is_none() {
                 // Even without refs, the write makes each replica delete its orphaned entries.
-                return self.raise_version_horizon(&refs).await.inspect(|()| *is_purged = true);
+                return self.raise_version_horizon(&refs).await.inspect(|()| *is_truncated = true);
             }
         }
     }
 
     /// Merges the pages of all voters that answer, in the range that each of them covers.
-    async fn read_candidates(&self, request: &ListPurgeCandidates) -> Result<CandidatePage> {
+    async fn read_candidates(&self, request: &ListTruncationCandidates) -> Result<CandidatePage> {
         let responses = self.repositories.call_all_voters(self.handle.id.group, request.clone());
         let pages: Vec<CandidatePage> = responses.collect().await;
         if pages.len() < QUORUM_SIZE {
@@ -130,7 +134,7 @@ impl ConfirmedRepository {
     /// Returns the horizons that the observations of `rows` prove. The newest entry of each ref comes first.
     async fn prove_candidates(
         &self,
-        request: &ListPurgeCandidates,
+        request: &ListTruncationCandidates,
         rows: Vec<Row>,
         deadline: Instant,
     ) -> Result<BTreeMap<RefName, RefHorizon>> {
@@ -142,20 +146,24 @@ impl ConfirmedRepository {
             let remaining_time = deadline.saturating_duration_since(Instant::now());
             for ((key, value), result) in rows.iter().zip(results) {
                 let (name, entry) = (decode_name(key)?, decode_entry(key, value)?);
-                match result.decide_purge(entry.had_majority(), request.is_dated_older(&entry), retention) {
+                match result.decide_truncation(
+                    entry.had_majority(),
+                    request.is_dated_older(&entry),
+                    retention,
+                ) {
                     _ if horizons.contains_key(&name) => {}
-                    PurgeDecision::RaiseHorizon => {
+                    TruncationDecision::RaiseHorizon => {
                         let recovery_epoch = entry.recovery_epoch;
                         horizons.insert(name, RefHorizon { recovery_epoch, end_version: entry.version + 1 });
                     }
-                    PurgeDecision::Unproven(delay @ Some(_)) if delay <= Some(remaining_time) => {
+                    TruncationDecision::Unproven(delay @ Some(_)) if delay <= Some(remaining_time) => {
                         max_delay = max_delay.max(delay);
                     }
                     // The entry of a creation keeps no value.
-                    PurgeDecision::Unproven(delay) if entry.oid.is_some() => {
+                    TruncationDecision::Unproven(delay) if entry.oid.is_some() => {
                         return Err(build_unproven_error(&name, retention, delay));
                     }
-                    PurgeDecision::Unproven(_) | PurgeDecision::Skip => {}
+                    TruncationDecision::Unproven(_) | TruncationDecision::Skip => {}
                 }
             }
             let Some(delay) = max_delay else { return Ok(horizons) };

@@ -1,4 +1,4 @@
-//! Purges the history and counts erasures, by raising the horizon registers.
+//! Truncates the history and counts erasures, by raising the horizon registers.
 
 use std::time::Duration;
 
@@ -12,12 +12,12 @@ use crate::replica_host::register::{ReadRegister, SwapRegister};
 use crate::tables::registers::horizon::{HORIZON_NAME, Horizon};
 use crate::{ConfirmedRepository, Credential, Error, Repositories, Repository, Result};
 
-/// A concurrent purge or change of the settings fails an attempt, and at version 6 so does a large update.
+/// A concurrent truncation or change of the settings fails an attempt, and at version 6 so does a large update.
 const MAX_ATTEMPT_COUNT: usize = 32;
 
-/// With `is_purged`, a part of the request has taken effect before `error`.
-fn convert_error(error: Error, is_purged: bool) -> Error {
-    match is_purged {
+/// With `is_truncated`, a part of the request has taken effect before `error`.
+fn convert_error(error: Error, is_truncated: bool) -> Error {
+    match is_truncated {
         true => Error::OutcomeUnknown(format!("a part of the history is purged, but {error}")),
         false => error,
     }
@@ -37,13 +37,13 @@ impl Repositories {
         horizon.erasure_count += 1;
         let new = Some(horizon.encode_data());
         let swap = SwapRegister { repository, name, expected, new, removes_descendants: false };
-        // Only a concurrent purge fails the swap, and that raises the count too.
+        // Only a concurrent truncation fails the swap, and that raises the count too.
         self.replicas.swap_register(credential, swap).await.map(drop)
     }
 }
 
 impl Repository {
-    /// Returns a horizon that includes every purge that was acknowledged before the call.
+    /// Returns a horizon that includes every truncation that was acknowledged before the call.
     pub(super) async fn read_horizon(&self) -> Result<Horizon> {
         let (repository, name) = (self.handle.id.clone(), RefName::from_trusted(HORIZON_NAME));
         let data = self.repositories.replicas.read_register(ReadRegister { repository, name }).await?;
@@ -53,8 +53,12 @@ impl Repository {
 
 impl ConfirmedRepository {
     /// Reads all refs. Then makes every replica, also a future one, discard the values that refs lost more than
-    /// `retention` ago, and with `is_erasure` complete an erasure. Returns whether it has purged the history.
-    pub(crate) async fn purge_history(&self, retention: Option<Duration>, is_erasure: bool) -> Result<bool> {
+    /// `retention` ago, and with `is_erasure` complete an erasure. Returns whether it has truncated the history.
+    pub(crate) async fn truncate_history(
+        &self,
+        retention: Option<Duration>,
+        is_erasure: bool,
+    ) -> Result<bool> {
         let (context, replicas) = (&self.repositories.context, &self.repositories.replicas);
         let (uses_running_time, max_retention) = (context.uses_running_time(), context.config.retention);
         // An observed age can be far below the real one, so the regular expiry does not cover a longer retention either.
@@ -70,23 +74,26 @@ impl ConfirmedRepository {
         let read = replicas.read_registers(&self.handle, selectors, ReadOptions::WAITING, Vec::new());
         let registers = read.await.map_err(|error| context.build_no_quorum_error(error))?;
         self.check_name(&registers)?;
-        let (mut min_horizon, mut is_purged) = (Horizon::from_registers(&registers), false);
+        let (mut min_horizon, mut is_truncated) = (Horizon::from_registers(&registers), false);
         if retention == Some(Duration::ZERO) {
             // Acceptors compare with the known count, which can exceed that of the register.
-            min_horizon.purge_count = min_horizon.purge_count.max(self.handle.purge_count.get_count());
+            min_horizon.truncation_count =
+                min_horizon.truncation_count.max(self.handle.truncation_count.get_count());
             let group = context.membership.get_voting_group(self.handle.id.group);
             let group = group.ok_or_else(Error::from_refused_update)?;
-            min_horizon = min_horizon.advance_purge_count(group.epoch);
+            min_horizon = min_horizon.advance_truncation_count(group.epoch);
         } else if let Some(retention) = retention {
             context.measure_clocks().await;
             if uses_running_time {
-                let result = self.purge_old_entries(retention, &mut is_purged).await;
-                result.map_err(|error| convert_error(error, is_purged))?;
+                let result = self.truncate_old_entries(retention, &mut is_truncated).await;
+                result.map_err(|error| convert_error(error, is_truncated))?;
             } else {
                 min_horizon = min_horizon.advance_times(context.require_confirmed_time().await?, retention);
             }
         }
-        self.raise_horizon(min_horizon, is_erasure).await.map_err(|error| convert_error(error, is_purged))?;
+        self.raise_horizon(min_horizon, is_erasure)
+            .await
+            .map_err(|error| convert_error(error, is_truncated))?;
         if retention == Some(Duration::ZERO) {
             // A majority then refuses the Accepts with a lower count, also after restarts.
             self.read_on_majority()

@@ -1,4 +1,4 @@
-//! The conditions under which tombstones are purged.
+//! The conditions under which tombstones are vacuumed.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -9,13 +9,13 @@ use refquorum_replication::{Command, Message, Priority, Settings, UpdateRequest}
 use refquorum_simulation::{Delivery, Scenario, Simulation};
 use refquorum_types::RefName;
 
-/// A replica starts a purge at random, so the refs are created and deleted this many times.
+/// A replica starts a vacuum at random, so the refs are created and deleted this many times.
 const ROUND_COUNT: usize = 20;
 
 /// Returns whether `deleted_names` lose their tombstones, which never outnumber the live refs of the repository.
-fn is_purged(deleted_names: [&str; 2], live_names: [&str; 2]) -> bool {
+fn is_vacuumed(deleted_names: [&str; 2], live_names: [&str; 2]) -> bool {
     let mut scenario = Scenario::build_realistic();
-    scenario.settings = Settings { min_purge_count: 1, ..Settings::default() }.into();
+    scenario.settings = Settings { min_vacuum_count: 1, ..Settings::default() }.into();
     let mut simulation = Simulation::new(scenario, 1, false);
     simulation.start_push(0, &live_names);
     (0..ROUND_COUNT).any(|_| {
@@ -37,28 +37,28 @@ fn is_purged(deleted_names: [&str; 2], live_names: [&str; 2]) -> bool {
 }
 
 #[test]
-fn purges_early_only_a_directory_that_is_mostly_tombstones() {
-    assert!(is_purged(["refs/a/b", "refs/a/c"], ["refs/d", "refs/e"]));
-    assert!(!is_purged(["refs/a/b", "refs/d"], ["refs/a/c", "refs/e"]));
+fn vacuums_early_only_a_directory_that_is_mostly_tombstones() {
+    assert!(is_vacuumed(["refs/a/b", "refs/a/c"], ["refs/d", "refs/e"]));
+    assert!(!is_vacuumed(["refs/a/b", "refs/d"], ["refs/a/c", "refs/e"]));
 }
 
 #[test]
-fn starts_no_second_purge_during_a_slow_one() {
+fn starts_no_second_vacuum_during_a_slow_one() {
     let (mut scenario, timeout_per_register) = (Scenario::build_realistic(), Duration::from_secs(60));
-    scenario.settings = Settings { min_purge_count: 1, timeout_per_register, ..Settings::default() }.into();
+    scenario.settings = Settings { min_vacuum_count: 1, timeout_per_register, ..Settings::default() }.into();
     let (mut simulation, names) = (Simulation::new(scenario, 1, false), ["refs/a/b", "refs/a/c"]);
     let id = simulation.start_push(0, &names);
     simulation.await_operation(id).unwrap();
-    // No purge gets a promise.
-    let (senders, mut purge_ballots) = (Rc::new(RefCell::new(BTreeSet::new())), BTreeSet::new());
+    // No vacuum gets a promise.
+    let (senders, mut vacuum_ballots) = (Rc::new(RefCell::new(BTreeSet::new())), BTreeSet::new());
     let recorded_senders = senders.clone();
     simulation.set_message_filter(move |envelope| match &envelope.message {
         Message::Prepare { priority: Priority::Exclusive, ballot, .. } => {
             recorded_senders.borrow_mut().insert(envelope.sender);
-            purge_ballots.insert(*ballot);
+            vacuum_ballots.insert(*ballot);
             Delivery::Deliver
         }
-        Message::Promise(promise) if purge_ballots.contains(&promise.ballot) => Delivery::Drop,
+        Message::Promise(promise) if vacuum_ballots.contains(&promise.ballot) => Delivery::Drop,
         _ => Delivery::Deliver,
     });
     let commands = names.map(|name| Command {

@@ -1,4 +1,4 @@
-//! Purges of the history while replicas miss selected messages. The check of the history judges the listings.
+//! Truncations of the history while replicas miss selected messages. The check of the history judges the listings.
 
 use std::path::Path;
 
@@ -55,13 +55,13 @@ impl Simulation {
 }
 
 #[test]
-fn update_whose_accept_is_delayed_beyond_a_purge_keeps_its_entry() {
+fn update_whose_accept_is_delayed_beyond_a_truncation_keeps_its_entry() {
     run_sequence(&[], 1, async |simulation| {
         simulation.prepare_branch("west-2").await?;
         simulation.set_loss_filter(|sender, _, message| {
             sender == "west-2" && !matches!(message, Message::Barrier(_))
         });
-        let purge_history = async {
+        let truncate_history = async {
             sleep(BARRIER_TIME).await;
             simulation.set_loss_filter(|sender, receiver, _| [sender, receiver].contains(&"west-2"));
             simulation.send_request("east-1", REPOSITORY, Request::CollectGarbage).await?;
@@ -69,7 +69,7 @@ fn update_whose_accept_is_delayed_beyond_a_purge_keeps_its_entry() {
             // far-1 applies the update, but receives only the Accept that the acceptors refuse.
             simulation.set_loss_filter(|sender, receiver, message| match message {
                 Message::Accept { vote, .. } => {
-                    receiver == "far-1" && vote.accept_time.unwrap().purge_count > 0
+                    receiver == "far-1" && vote.accept_time.unwrap().truncation_count > 0
                 }
                 Message::Barrier(_) | Message::BarrierReply(_) => [sender, receiver].contains(&"west-2"),
                 _ => false,
@@ -78,7 +78,7 @@ fn update_whose_accept_is_delayed_beyond_a_purge_keeps_its_entry() {
         };
         let push = simulation.workload.build_push(REPOSITORY, &REF_NAMES[..1], true);
         let push = simulation.send_call(simulation.get_machine("west-2"), Call { is_spooled: false, ..push });
-        join(push, purge_history).await.1?;
+        join(push, truncate_history).await.1?;
         sleep(PROPAGATION_TIME).await;
         simulation.clear_loss_filter();
         simulation.read_histories(&FOUNDER_NAMES).await.map(drop)
@@ -86,7 +86,7 @@ fn update_whose_accept_is_delayed_beyond_a_purge_keeps_its_entry() {
 }
 
 #[test]
-fn recovered_vote_does_not_restore_a_purged_change() {
+fn recovered_vote_does_not_restore_a_truncated_change() {
     run_sequence(&[], 1, async |simulation| {
         simulation.prepare_branch("east-1").await?;
         // Only east-1 learns that its update has committed.
@@ -103,7 +103,7 @@ fn recovered_vote_does_not_restore_a_purged_change() {
 }
 
 #[test]
-fn purge_count_survives_restarts_of_its_voters() {
+fn truncation_count_survives_restarts_of_its_voters() {
     const VOTER_NAMES: [&str; 3] = ["east-1", "east-2", "west-1"];
     run_sequence(&[], 1, async |simulation| {
         simulation.prepare_branch("west-2").await?;
@@ -126,10 +126,10 @@ fn purge_count_survives_restarts_of_its_voters() {
 }
 
 #[test]
-fn failed_vote_keeps_no_value_beyond_a_purge_with_a_retention() {
+fn failed_vote_keeps_no_value_beyond_a_truncation_with_a_retention() {
     const PUSH_DURATION: Duration = Duration::from_secs(5);
     run_sequence(&[], 1, async |simulation| {
-        // The check of the history knows only purges with a retention of 0.
+        // The check of the history knows only truncations with a retention of 0.
         simulation.recorder.borrow_mut().end_period();
         let oid = simulation.prepare_branch("west-2").await?;
         let name = RefName::from_trusted(REF_NAMES[0]);
