@@ -1,0 +1,80 @@
+//! Checks that the modules of `cluster` and `server` depend only on their own layer and lower ones.
+
+mod rules;
+mod source;
+mod tests;
+
+use std::path::Path;
+
+use rules::{Layers, list_violations};
+
+const CLUSTER_LAYERS: Layers = &[
+    &["node"],
+    &["migration"],
+    &["recovery"],
+    &["seat_copy"],
+    &["membership"],
+    &["maintenance"],
+    &["repository"],
+    &["divergence"],
+    &["anti_entropy"],
+    &["proxy"],
+    &["collector"],
+    &["replica_host"],
+    &["admission"],
+    &["object_transfer"],
+    &["tables"],
+    &["credential"],
+    // `NodeContext` and its fields.
+    &["context", "cluster_clock", "cluster_version", "cluster_view", "disk_stall", "retention", "rpc"],
+    &["data_directory"],
+    &["job"],
+    &["environment"],
+    &["error"],
+    &["encoding"],
+];
+
+const SERVER_LAYERS: Layers = &[
+    &["node"],
+    &["listener"],
+    &["tls"],
+    &["peer_requests"],
+    &["dispatch"],
+    &["smart_http"],
+    &["route_proxy"],
+    &["body"],
+    &["api"],
+    &["read_batch"],
+    &["token_expiry"],
+    &["proxy"],
+    &["listing"],
+    &["access"],
+    &["call"],
+    &["state"],
+    &["metrics"],
+    &["hot_repositories"],
+    &["blocking"],
+    &["route"],
+    &["response"],
+    &["budget"],
+    &["task_queue"],
+    &["connection"],
+    &["token"],
+    &["error"],
+];
+
+fn check_crate(crate_name: &str, layers: Layers) {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("crates").join(crate_name).join("src");
+    let violations = list_violations(layers, &|path| std::fs::read_to_string(directory.join(path)).ok());
+    assert!(violations.is_empty(), "crate {crate_name} violates its layers:\n{}", violations.join("\n"));
+}
+
+#[test]
+fn cluster_depends_only_downward() {
+    check_crate("cluster", CLUSTER_LAYERS);
+}
+
+#[test]
+fn server_depends_only_downward() {
+    check_crate("server", SERVER_LAYERS);
+}
