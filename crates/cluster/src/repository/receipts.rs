@@ -15,7 +15,7 @@ use crate::encoding::{decode_for_update, decode_value, encode_value};
 use crate::{RefError, RefUpdate, Repository, Result, Writer};
 
 /// No ref is in this directory, because a component of a ref name cannot start with a period.
-const RECEIPT_PREFIX: &str = "refs/.receipts/";
+pub(crate) const RECEIPT_PREFIX: &str = "refs/.receipts/";
 const MAX_RECEIPTS_PER_REF: usize = 32;
 pub(super) const RECEIPT_RETENTION: Duration = Duration::from_hours(24);
 /// The creation of a register deletes the expired ones among this many others, in round-robin order, which
@@ -31,9 +31,14 @@ impl RequestDigest {
         let oid = hash_object(ObjectFormat::Sha256, ObjectKind::Blob, bytes).expect("SHA-256 cannot fail");
         Self(*oid.as_bytes().first_chunk().expect("a SHA-256 digest has 32 bytes"))
     }
+
+    /// Returns the name of a register of receipts that only this digest identifies.
+    pub(super) fn build_register_name(self) -> RefName {
+        RefName::from_trusted(&format!("{RECEIPT_PREFIX}{:032x}", u128::from_be_bytes(self.0)))
+    }
 }
 
-/// Records that a request has moved a ref to the commit `oid`.
+/// Records that a request has moved a ref to the commit `oid`. For a ref transaction, `oid` and `tree` are null.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     pub digest: RequestDigest,
@@ -47,6 +52,11 @@ pub struct Receipt {
 }
 
 impl Receipt {
+    /// No commit can have moved an unclonable ref, although version 0.2.0 stored a receipt. A transaction can delete one.
+    fn is_valid_for(&self, ref_name: &RefName) -> bool {
+        self.oid.is_null() || ref_name.check_clonable().is_ok()
+    }
+
     /// Versions up to 0.4.0 did not store the field. The expiry stands in for it, because no later time is in the past
     /// while the receipt is valid.
     fn get_max_parent_time(&self) -> i64 {
@@ -79,8 +89,7 @@ fn build_register_name(ref_name: &RefName) -> RefName {
 
 /// Returns the name under which version 0.1.0 stored the receipts. That register is only read and deleted.
 fn build_hashed_name(ref_name: &RefName) -> RefName {
-    let digest = u128::from_be_bytes(RequestDigest::from_bytes(ref_name.as_str().as_bytes()).0);
-    RefName::from_trusted(&format!("{RECEIPT_PREFIX}{digest:032x}"))
+    RequestDigest::from_bytes(ref_name.as_str().as_bytes()).build_register_name()
 }
 
 /// Returns the receipts in a register, newest first.
@@ -95,14 +104,13 @@ pub(super) fn find_next_eviction(name: &RefName, value: Option<&Value>) -> Optio
 }
 
 fn find_receipt(registers: &Registers, ref_name: &RefName, digest: RequestDigest) -> Result<Option<Receipt>> {
-    // No request can have moved such a ref, although version 0.2.0 stored a receipt for it.
-    if ref_name.check_clonable().is_err() {
-        return Ok(None);
-    }
     let decode_register = |name: RefName| decode_receipts(registers.get_value(name.as_str()));
     let receipts =
         [decode_register(build_register_name(ref_name))?, decode_register(build_hashed_name(ref_name))?];
-    Ok(receipts.into_iter().flatten().find(|receipt| receipt.digest == digest))
+    Ok(receipts
+        .into_iter()
+        .flatten()
+        .find(|receipt| receipt.digest == digest && receipt.is_valid_for(ref_name)))
 }
 
 /// Returns the deletion of the register `name`, if it holds receipts that have all expired at `now`.
@@ -155,20 +163,25 @@ fn build_commands<'a>(
     Ok(commands)
 }
 
-/// Returns the result of an update, given that of its ref and then those of the registers of receipts. `None`
-/// means that only such a register was stale. The rejection has then made the local one current.
-fn find_final_result(results: Vec<Result<(), RefError>>) -> Option<Result<(), RefError>> {
-    let is_final = |(index, result): &(usize, Result<(), RefError>)| match result {
-        Err(RefError::AtomicFailure) => false,
-        Err(RefError::Stale { .. }) => *index == 0,
-        _ => true,
-    };
-    results.into_iter().enumerate().find(is_final).map(|(_, result)| result)
+/// The index of the update that has failed a transaction, and the cause.
+type RefRejection = (usize, RefError);
+
+/// Returns the result of a transaction, given those of its `ref_count` refs and then those of the registers of
+/// receipts. `None` means that only such a register was stale. The rejection has then made the local one current.
+fn find_final_result(
+    results: Vec<Result<(), RefError>>,
+    ref_count: usize,
+) -> Option<Result<(), RefRejection>> {
+    results.into_iter().enumerate().find_map(|(index, result)| match result {
+        Err(RefError::AtomicFailure) => None,
+        Err(RefError::Stale { .. }) if index >= ref_count => None,
+        result => Some(result.map_err(|error| (if index < ref_count { index } else { 0 }, error))),
+    })
 }
 
 impl Repository {
     /// Looks for a receipt without a barrier. A receipt that is found is committed. An absence is current
-    /// after [`Self::update_ref_once`] has failed, or after [`Self::read_all_refs`].
+    /// after [`Self::read_all_refs`].
     pub fn find_local_receipt(&self, name: &RefName, digest: RequestDigest) -> Result<Option<Receipt>> {
         find_receipt(&self.handle.get_registers(), name, digest)
     }
@@ -179,33 +192,40 @@ impl Repository {
         let is_full =
             find_next_eviction(&register_name, registers.get_value(register_name.as_str())).is_some();
         match find_receipt(&registers, name, digest)? {
-            None if is_full && name.check_clonable().is_ok() => self.find_archived_receipt(digest).await,
+            None if is_full => {
+                Ok(self.find_archived_receipt(digest).await?.filter(|receipt| receipt.is_valid_for(name)))
+            }
             receipt => Ok(receipt),
         }
     }
 
-    /// Applies `update` and stores a receipt atomically. Fails with [`RefError::Duplicate`] if the ref has
-    /// a receipt with the same digest. Changes nothing and returns the earlier commit if that receipt has been
-    /// evicted.
-    pub async fn update_ref_once(
+    /// Applies `updates`, of which there is at least one, and stores a receipt with the first ref, atomically. `commit`
+    /// is that ref's new value if the request has built it. Changes nothing and returns the earlier receipt if that
+    /// ref has one with `digest`.
+    pub async fn update_refs_once(
         &self,
         writer: &Writer,
-        update: &RefUpdate,
-        BuiltCommit { oid, tree, parent_time, pack }: BuiltCommit,
+        updates: &[RefUpdate],
+        commit: Option<BuiltCommit>,
         digest: RequestDigest,
-    ) -> Result<Result<Option<ObjectId>, RefError>> {
+    ) -> Result<Result<Option<Receipt>, RefRejection>> {
         // This time expires other receipts, so three clocks must have reached it.
         let now = self.repositories.context.require_confirmed_time().await?;
         // The barrier reveals a suspension of this node, which would date the receipt too early.
         self.confirm_root().await?;
         let time = self.repositories.context.estimate_cluster_time();
+        let (update, null_oid) = (&updates[0], self.get_object_format().to_hash_kind().null());
+        // Without a parent time, any evicted receipt can be that of a duplicate.
+        let (oid, tree, parent_time) = commit
+            .as_ref()
+            .map_or((null_oid, null_oid, i64::MIN), |commit| (commit.oid, commit.tree, commit.parent_time));
         let receipt = Receipt { digest, oid, tree, time, max_parent_time: Some(parent_time) };
         let (name, mut rejection) = (build_register_name(&update.name), None);
         loop {
             // The update fails unless the register of receipts is as in this snapshot.
             let registers = self.handle.get_registers();
-            if find_receipt(&registers, &update.name, receipt.digest)?.is_some() {
-                return Ok(Err(RefError::Duplicate));
+            if let Some(earlier) = find_receipt(&registers, &update.name, digest)? {
+                return self.read_refs([]).await.map(|_| Ok(Some(earlier)));
             }
             let oldest_receipt = find_next_eviction(&name, registers.get_value(name.as_str()));
             if oldest_receipt.is_some_and(|oldest| oldest.may_cover_request(parent_time, now))
@@ -213,7 +233,7 @@ impl Repository {
             {
                 // The caller's check of the token needs a current revocation list.
                 self.read_refs([]).await?;
-                return Ok(Ok(Some(earlier.oid)));
+                return Ok(Ok(Some(earlier)));
             }
             if let Some(error) = rejection {
                 return Ok(Err(error));
@@ -229,13 +249,13 @@ impl Repository {
             let hashed_name = build_hashed_name(&update.name);
             let guard =
                 Guard { expected: registers.get_value(hashed_name.as_str()).cloned(), name: hashed_name };
-            let (updates, pack) = (std::slice::from_ref(update), Some(PackData::Memory(pack.clone())));
+            let pack = commit.as_ref().map(|commit| PackData::Memory(commit.pack.clone()));
             let results =
                 self.update_refs_and_registers(writer, updates, commands, Some(guard), true, pack).await?;
-            match find_final_result(results) {
+            match find_final_result(results, updates.len()) {
                 // The rejection has made the local receipts current, so they are checked once more.
-                Some(Err(error @ RefError::Stale { .. })) => rejection = Some(error),
-                Some(result) => return Ok(result.map(|()| None)),
+                Some(Err(error)) => rejection = Some(error),
+                Some(Ok(())) => return Ok(Ok(None)),
                 None => {}
             }
         }
@@ -277,6 +297,9 @@ mod tests {
         let (stale, atomic) =
             (Err(RefError::Stale { expected: None, actual: None }), Err(RefError::AtomicFailure));
         let full = Err(RefError::TooManyRefs { max_size: 1 });
+        let results = vec![atomic.clone(), stale.clone(), atomic.clone()];
+        assert_eq!(find_final_result(results, 2), Some(stale.clone().map_err(|error| (1, error))));
+        let find_final_result = |results| Some(find_final_result(results, 1)?.map_err(|(_, error)| error));
         assert_eq!(find_final_result(vec![Ok(()), Ok(())]), Some(Ok(())));
         assert_eq!(find_final_result(vec![stale.clone(), atomic.clone()]), Some(stale.clone()));
         assert_eq!(find_final_result(vec![atomic.clone(), stale]), None);
@@ -396,7 +419,7 @@ mod tests {
         .unwrap();
         let command = build_creation(build_register_name(&name), 1, SystemTime::now());
         let result = run_command(&repository, &TestNode::build_writer(), command, Some(guard)).await;
-        assert_eq!(find_final_result(vec![Err(RefError::AtomicFailure), result]), None);
+        assert_eq!(find_final_result(vec![Err(RefError::AtomicFailure), result], 1), None);
         assert!(repository.find_local_receipt(&name, RequestDigest([0; 16])).unwrap().is_some());
         // The sweep reaches it by wraparound.
         assert_eq!(

@@ -11,6 +11,7 @@ use refquorum_cluster::{
     Error as ClusterError, Forwarded, RefError, RefUpdate, Repository, RequestDigest, Selector,
 };
 use refquorum_git::object::{FileMode, Signature};
+use refquorum_git::trailers::add_trailer;
 use refquorum_git::{BuiltCommit, CommitRequest, FileChange, PackData, ShortagePolicy, build_commit};
 use refquorum_transport::body::create_full_body;
 use refquorum_types::{NodeId, ObjectId, RefName};
@@ -19,15 +20,14 @@ use utoipa::ToSchema;
 
 use super::contents::pin_object;
 use super::json_object::JsonObject;
-use super::refs::apply_transaction;
+use super::refs::{apply_transaction, apply_transaction_once};
 use super::{parse_oid_field, parse_ref_name};
 use crate::call::Call;
 use crate::error::{Error, Result};
+use crate::idempotency::check_key;
 use crate::proxy::forward_call;
 use crate::response::{Response, build_json_response};
 use crate::token::get_unix_milliseconds;
-
-const MAX_KEY_LENGTH: usize = 128;
 
 #[derive(Deserialize, Serialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -120,13 +120,8 @@ impl CreateCommitRequest {
     fn into_commit_request(self, parent: Option<ObjectId>) -> Result<CommitRequest> {
         let mut message = format!("{}\n", self.message.trim_end());
         if let Some(key) = &self.idempotency_key {
-            if !(1..=MAX_KEY_LENGTH).contains(&key.len()) || !key.bytes().all(|byte| byte.is_ascii_graphic())
-            {
-                return Err(Error::from_invalid(format_args!(
-                    "idempotency_key: expected 1 to {MAX_KEY_LENGTH} visible ASCII characters"
-                )));
-            }
-            message += &format!("\nIdempotency-Key: {key}\n");
+            check_key("idempotency_key", key.as_bytes())?;
+            add_trailer(&mut message, &format!("Idempotency-Key: {key}"));
         }
         let unix_seconds = (get_unix_milliseconds(std::time::SystemTime::now()) / 1000).cast_signed();
         let changes = self.changes.into_iter().map(|change| change.0.into_file_change());
@@ -151,9 +146,18 @@ pub(crate) async fn create_commit(call: &Call<'_>, repository: &Repository) -> R
     call.claims.check_write(&name)?;
     let serialize_request = || serde_json::to_vec(&request).expect("a request has only string keys");
     let digest = request.idempotency_key.is_some().then(|| RequestDigest::from_bytes(&serialize_request()));
+    // Duplicates by the header are also duplicates by the field, if they have it.
+    let digest = digest.or(call.compute_write_digest(repository).await?);
     let (status, oid, tree) = match apply_request(call, repository, &name, request, digest).await {
         Ok(answer) => answer,
         Err(error @ Error::Cluster(ClusterError::OutcomeUnknown(_))) => return Err(error),
+        // A limit may have been lowered or reached after the first attempt.
+        Err(error @ Error::Cluster(ClusterError::Git(refquorum_git::Error::LimitExceeded { .. }))) => {
+            let Some(digest) = digest else { return Err(error) };
+            repository.read_refs([Selector::Name(name.clone())]).await?;
+            let receipt = repository.find_any_receipt(&name, digest).await?.ok_or(error)?;
+            call.check_token().map(|()| (StatusCode::OK, receipt.oid, receipt.tree))?
+        }
         // After the first attempt, the ref may have moved and the parent may have been collected.
         Err(error) => match digest.map(|digest| repository.find_local_receipt(&name, digest)).transpose()? {
             Some(Some(receipt)) => {
@@ -167,7 +171,7 @@ pub(crate) async fn create_commit(call: &Call<'_>, repository: &Repository) -> R
     Ok(build_json_response(status, &CreatedCommit { oid: oid.to_string(), tree: tree.to_string() }))
 }
 
-/// Returns the status, the commit and its tree. Fails if the request has a receipt.
+/// Returns the status, the commit and its tree.
 async fn apply_request(
     call: &Call<'_>,
     repository: &Repository,
@@ -207,11 +211,10 @@ async fn apply_request(
         apply_transaction(call, repository, &[update], Some(PackData::Memory(commit.pack))).await?;
         return Ok((StatusCode::CREATED, oid, tree));
     };
-    match repository.update_ref_once(&call.build_writer(), &update, commit, digest).await? {
-        Ok(None) => Ok((StatusCode::CREATED, oid, tree)),
-        Ok(Some(earlier_oid)) => call.check_token().map(|()| (StatusCode::OK, earlier_oid, tree)),
-        Err(error) => Err(Error::from_ref_error(name, &error)),
-    }
+    Ok(match apply_transaction_once(call, repository, &[update], Some(commit), digest).await? {
+        None => (StatusCode::CREATED, oid, tree),
+        Some(receipt) => (StatusCode::OK, receipt.oid, receipt.tree),
+    })
 }
 
 /// Returns the rejection of a request whose parent is missing. A stale `old_oid` comes first, as for any update.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use refquorum_types::{RepositoryId, RepositoryName};
 
+use super::receipts::{CatalogRequest, CatalogResult};
 use super::records::{RepositoryState, Root, RootRecord};
 use super::resolution::ObservedRoot;
 use super::{MAX_ATTEMPT_COUNT, RepositorySettings, build_contention_error};
@@ -26,58 +27,78 @@ impl Repositories {
     /// Frees the name at once. The repository keeps its refs, history and objects until it expires or is purged.
     pub async fn delete_repository(
         self: &Arc<Self>,
-        credential: Credential,
+        request: impl Into<CatalogRequest>,
         name: &RepositoryName,
     ) -> Result<()> {
-        for _ in 0..MAX_ATTEMPT_COUNT {
-            let resolution = self.resolve_valid_name(name).await?;
-            let record = RootRecord { state: RepositoryState::Retained, ..resolution.build_record() };
-            if self.swap_record(credential, &resolution.root, record).await? {
-                self.names.0.remove(name);
-                return Ok(());
+        let request @ CatalogRequest { credential, .. } = request.into();
+        let operation = Box::pin(async {
+            for _ in 0..MAX_ATTEMPT_COUNT {
+                let resolution = self.resolve_valid_name(name).await?;
+                if let Some(result) = self.find_result(request, name).await? {
+                    return Ok(result);
+                }
+                let record = RootRecord {
+                    state: RepositoryState::Retained,
+                    receipt: request.build_receipt(name),
+                    ..resolution.build_record()
+                };
+                let result = CatalogResult::from_record(&record);
+                if self.swap_record(credential, &resolution.root, record).await? {
+                    self.names.0.remove(name);
+                    return Ok(result);
+                }
             }
-        }
-        Err(build_contention_error(name))
+            Err(build_contention_error(name))
+        });
+        self.run_operation(request, name, operation).await.map(drop)
     }
 
     /// Restores the retained repository that was last deleted under `name`.
     pub async fn undelete_repository(
         self: &Arc<Self>,
-        credential: Credential,
+        request: impl Into<CatalogRequest>,
         name: &RepositoryName,
     ) -> Result<RepositorySettings> {
+        let request @ CatalogRequest { credential, .. } = request.into();
         let build_absence_error = || Error::DeletedRepositoryNotFound(name.clone());
-        for _ in 0..MAX_ATTEMPT_COUNT {
-            let resolution = self.read_checked_names(self.resolve_name(name)).await?;
-            let resolution = resolution.ok_or_else(build_absence_error)?;
-            if resolution.is_valid() {
-                return Err(Error::RepositoryExists(name.clone()));
-            }
-            let deleted = self.read_deleted(name, resolution.get_last_deleted()).await?;
-            let Some((root, mut record)) =
-                deleted.filter(|(_, record)| record.state == RepositoryState::Retained)
-            else {
-                if self.is_resolution_current(&resolution).await? {
-                    return Err(build_absence_error());
+        let operation = Box::pin(async {
+            for _ in 0..MAX_ATTEMPT_COUNT {
+                let resolution = self.read_checked_names(self.resolve_name(name)).await?;
+                let resolution = resolution.ok_or_else(build_absence_error)?;
+                if resolution.is_valid() {
+                    return Err(Error::RepositoryExists(name.clone()));
                 }
-                continue;
-            };
-            // An undeletion of the same repository needs no fence, because its entry is equivalent.
-            if self.expire_if_due(credential, &root).await.map_err(super::refuse_if_unknown)?
-                || (root.repository != resolution.entry.repository
-                    && !self.fence_entry(credential, &resolution).await?)
-            {
-                continue;
+                let deleted = self.read_deleted(name, resolution.get_last_deleted()).await?;
+                let Some((root, mut record)) =
+                    deleted.filter(|(_, record)| record.state == RepositoryState::Retained)
+                else {
+                    if self.is_resolution_current(&resolution).await? {
+                        return Err(build_absence_error());
+                    }
+                    continue;
+                };
+                if let Some(result) = self.find_result(request, name).await? {
+                    return Ok(result);
+                }
+                // An undeletion of the same repository needs no fence, because its entry is equivalent.
+                if self.expire_if_due(credential, &root).await.map_err(super::refuse_if_unknown)?
+                    || (root.repository != resolution.entry.repository
+                        && !self.fence_entry(credential, &resolution).await?)
+                {
+                    continue;
+                }
+                record.state = RepositoryState::Live;
+                record.entry.undelete_count += 1;
+                record.entry.undelete_nonce = self.context.environment.generate_random();
+                record.receipt = request.build_receipt(name);
+                let result = CatalogResult::from_record(&record);
+                if self.assign_name(credential, Some(resolution.entry_bytes), &root, record).await? {
+                    return Ok(result);
+                }
             }
-            record.state = RepositoryState::Live;
-            record.entry.undelete_count += 1;
-            record.entry.undelete_nonce = self.context.environment.generate_random();
-            let settings = RepositorySettings::from_record(&record);
-            if self.assign_name(credential, Some(resolution.entry_bytes), &root, record).await? {
-                return Ok(settings);
-            }
-        }
-        Err(build_contention_error(name))
+            Err(build_contention_error(name))
+        });
+        self.run_operation(request, name, operation).await.map(|result| result.into_settings().0)
     }
 
     /// Permanently deletes the repositories of `name`, and erases their objects from every disk. If a node could
@@ -87,18 +108,32 @@ impl Repositories {
     /// All below it were purged earlier, so the purge appears atomic, even if it stops halfway.
     pub async fn purge_repositories(
         self: &Arc<Self>,
-        credential: Credential,
+        request: impl Into<CatalogRequest>,
         name: &RepositoryName,
         scope: PurgeScope,
     ) -> Result<()> {
-        for _ in 0..MAX_ATTEMPT_COUNT {
+        let request @ CatalogRequest { credential, .. } = request.into();
+        'attempts: for _ in 0..MAX_ATTEMPT_COUNT {
             let Some(stack) = self.read_checked_names(self.read_stack(name, scope)).await? else { continue };
+            let records: Vec<_> = stack.iter().map(|(_, record)| record).collect();
+            if let Some(result) = self.find_result_among(request.build_receipt(name), &records).await? {
+                return self.complete_purge(credential, name, result.repository).await;
+            }
             if stack.is_empty() {
                 return Err(Error::RepositoryNotFound(name.clone()));
             }
             let mut purged = Vec::new();
-            for (root, record) in stack.into_iter().rev() {
-                match self.purge_repository(credential, root, &record, scope).await {
+            for (index, (root, record)) in stack.into_iter().enumerate().rev() {
+                let result = if request.digest.is_some() {
+                    // Rewriting even a purged root fails a duplicate for which that root is the top of the stack.
+                    let receipt = request.build_receipt(name).filter(|_| index == 0);
+                    let record = RootRecord { state: RepositoryState::Purged, receipt, ..record.clone() };
+                    self.swap_record(credential, &root, record).await
+                } else {
+                    self.purge_repository(credential, root, &record, scope).await
+                };
+                match result {
+                    Ok(false) if request.digest.is_some() => continue 'attempts,
                     Ok(is_purged) => purged.extend(is_purged.then_some(record.entry.repository)),
                     Err(error) if purged.is_empty() => return Err(error),
                     Err(error) => {
@@ -113,6 +148,19 @@ impl Repositories {
             }
         }
         Err(build_contention_error(name))
+    }
+
+    /// Erases what an earlier purge of `top` and its predecessors has not erased yet.
+    async fn complete_purge(
+        self: &Arc<Self>,
+        credential: Credential,
+        name: &RepositoryName,
+        top: RepositoryId,
+    ) -> Result<()> {
+        let chain = self.read_deleted_chain(name, Some(top)).await?.into_iter();
+        let purged = chain.filter(|(root, _)| root.value.is_permanently_deleted());
+        let purged: Vec<_> = purged.map(|(root, _)| root.repository).rev().collect();
+        if purged.is_empty() { Ok(()) } else { self.erase_purged(credential, name, purged).await }
     }
 
     /// Returns the repositories of `name` as of one moment, newest first, or `None` after a concurrent change.

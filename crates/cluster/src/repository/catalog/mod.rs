@@ -10,6 +10,7 @@ pub(crate) mod expiry;
 pub(crate) mod name_check;
 pub(crate) mod name_repair;
 pub(crate) mod nameless;
+pub(super) mod receipts;
 mod records;
 pub(crate) mod renamed;
 mod resolution;
@@ -22,16 +23,17 @@ use refquorum_replication::Value;
 use refquorum_types::{Epoch, GroupId, ObjectFormat, RefName, RepositoryId, RepositoryKey, RepositoryName};
 
 pub use self::deletion::PurgeScope;
+use self::receipts::{CatalogRequest, CatalogResult};
 pub use self::records::MutableSettings;
 pub(crate) use self::records::{
     CatalogEntry, ROOT_NAME, find_changed_default_branch, find_stored_name, is_deletion_marker,
 };
-use self::records::{ENTRY_NAME, Root, RootRecord};
+use self::records::{ENTRY_NAME, RepositoryState, Root, RootRecord};
 pub(super) use self::resolution::NameObservation;
 use super::Repositories;
 use crate::encoding::decode_value;
 use crate::replica_host::read_stored_value;
-use crate::{Credential, Error, RefSnapshot, Repository, Result};
+use crate::{Error, RefSnapshot, Repository, Result};
 
 const CACHED_NAME_COUNT: usize = 32_768;
 /// Bounds the retries of an operation that races with others on the same name.
@@ -43,13 +45,6 @@ pub struct RepositorySettings {
     /// A full name, such as `refs/heads/main`.
     pub default_branch: RefName,
     pub object_format: ObjectFormat,
-}
-
-impl RepositorySettings {
-    fn from_record(RootRecord { entry, settings, .. }: &RootRecord) -> Self {
-        let default_branch = settings.default_branch.as_ref().unwrap_or(&entry.default_branch).clone();
-        Self { default_branch, object_format: entry.repository.get_object_format() }
-    }
 }
 
 /// Each entry has the recovery epoch from before it was read. A recovery can discard an entry that its root validates.
@@ -201,16 +196,17 @@ impl Repositories {
 
     pub async fn create_repository(
         self: &Arc<Self>,
-        credential: Credential,
+        request: impl Into<CatalogRequest>,
         name: &RepositoryName,
         settings: RepositorySettings,
     ) -> Result<()> {
+        let request @ CatalogRequest { credential, .. } = request.into();
         self.context.check_load()?;
         let key = RepositoryKey::Git {
             object_format: settings.object_format,
             serial: self.context.create_generator().random(),
         };
-        let mut entry = CatalogEntry {
+        let entry = CatalogEntry {
             name: name.clone(),
             repository: RepositoryId { group: self.get_catalog_id(name)?.group, key },
             default_branch: settings.default_branch,
@@ -221,87 +217,132 @@ impl Repositories {
             rename_count: 0,
             has_only_valid_objects: true,
         };
+        let mut record = RootRecord {
+            entry,
+            state: RepositoryState::Live,
+            settings: MutableSettings::default(),
+            receipt: request.build_receipt(name),
+        };
         let (recovery_epoch, mut expected) = (self.context.membership.get_recovery_epoch(), None);
-        for _ in 0..MAX_ATTEMPT_COUNT {
-            if self.swap_entry(credential, name, expected, Some(&entry)).await? {
-                self.names.0.insert(name.clone(), (recovery_epoch, Arc::new(entry)));
-                return Ok(());
+        let operation = Box::pin(async {
+            for _ in 0..MAX_ATTEMPT_COUNT {
+                let swap = self.build_entry_swap(name, expected, Some(&record.entry))?;
+                if self.replicas.swap_registers(credential, swap, self.build_receipt_swap(&record)?).await? {
+                    self.names.0.insert(name.clone(), (recovery_epoch, Arc::new(record.entry.clone())));
+                    return Ok(CatalogResult::from_record(&record));
+                }
+                if let Some(result) = self.find_result(request, name).await? {
+                    return Ok(result);
+                }
+                let free_name = self.prepare_entry_replacement(credential, name).await?;
+                (expected, record.entry.predecessor) = (free_name.entry_bytes, free_name.last_deleted);
             }
-            let free_name = self.prepare_entry_replacement(credential, name).await?;
-            (expected, entry.predecessor) = (free_name.entry_bytes, free_name.last_deleted);
-        }
-        Err(build_contention_error(name))
+            Err(build_contention_error(name))
+        });
+        self.run_operation(request, name, operation).await.map(drop)
     }
 
     /// Renames atomically: the write of the root invalidates the old entry and validates the new one.
     pub async fn rename_repository(
         self: &Arc<Self>,
-        credential: Credential,
+        request: impl Into<CatalogRequest>,
         name: &RepositoryName,
         new_name: &RepositoryName,
     ) -> Result<()> {
-        for _ in 0..MAX_ATTEMPT_COUNT {
-            let source = self.resolve_valid_name(name).await?.entry;
-            let free_name = self.prepare_entry_replacement(credential, new_name).await;
-            // Both names have existed together only if the source has kept `name` throughout.
-            if matches!(free_name, Err(Error::RepositoryExists(_))) {
-                let current = self.resolve_valid_name(name).await?.entry;
-                if current.repository != source.repository || !current.is_equivalent(&source) {
+        let request @ CatalogRequest { credential, .. } = request.into();
+        let operation = Box::pin(async {
+            for _ in 0..MAX_ATTEMPT_COUNT {
+                let source = self.resolve_valid_name(name).await?.entry;
+                let free_name = self.prepare_entry_replacement(credential, new_name).await;
+                // Both names have existed together only if the source has kept `name` throughout.
+                if matches!(free_name, Err(Error::RepositoryExists(_))) {
+                    let current = self.resolve_valid_name(name).await?.entry;
+                    if current.repository != source.repository || !current.is_equivalent(&source) {
+                        continue;
+                    }
+                }
+                let free_name = free_name?;
+                // The root is read before the new entry is written, so whoever finds that entry can fail this rename.
+                let resolution = self.resolve_valid_name(name).await?;
+                if let Some(result) = self.find_result(request, name).await? {
+                    return Ok(result);
+                }
+                // After the rename, only the old entry has the predecessor.
+                if resolution.has_outdated_predecessor {
+                    let swap = self.swap_entry(
+                        credential,
+                        name,
+                        Some(resolution.entry_bytes),
+                        Some(&resolution.entry),
+                    );
+                    swap.await.map_err(refuse_if_unknown)?;
                     continue;
                 }
-            }
-            let free_name = free_name?;
-            // The root is read before the new entry is written, so whoever finds that entry can fail this rename.
-            let resolution = self.resolve_valid_name(name).await?;
-            // After the rename, only the old entry has the predecessor.
-            if resolution.has_outdated_predecessor {
-                let swap =
-                    self.swap_entry(credential, name, Some(resolution.entry_bytes), Some(&resolution.entry));
-                swap.await.map_err(refuse_if_unknown)?;
-                continue;
-            }
-            let entry = CatalogEntry {
-                name: new_name.clone(),
-                rename_nonce: Some(self.context.environment.generate_random()),
-                predecessor: free_name.last_deleted,
-                rename_count: resolution.entry.rename_count.wrapping_add(1),
-                ..resolution.entry.clone()
-            };
-            let record = RootRecord { entry, ..resolution.build_record() };
-            if self.assign_name(credential, free_name.entry_bytes, &resolution.root, record).await? {
-                self.names.0.remove(name);
-                // Otherwise only the old entry leads to the repositories that were deleted under `name`, or
-                // leads a listing to a repository that keeps being renamed.
-                if resolution.entry.predecessor.is_none() && resolution.entry.rename_nonce.is_none() {
-                    self.remove_entry(credential, resolution).await;
+                let entry = CatalogEntry {
+                    name: new_name.clone(),
+                    rename_nonce: Some(self.context.environment.generate_random()),
+                    predecessor: free_name.last_deleted,
+                    rename_count: resolution.entry.rename_count.wrapping_add(1),
+                    ..resolution.entry.clone()
+                };
+                let record =
+                    RootRecord { entry, receipt: request.build_receipt(name), ..resolution.build_record() };
+                let result = CatalogResult::from_record(&record);
+                if self.assign_name(credential, free_name.entry_bytes, &resolution.root, record).await? {
+                    self.names.0.remove(name);
+                    if let Err(error) =
+                        self.move_receipt(&result.repository, request.build_receipt(name)).await
+                    {
+                        tracing::debug!(%name, %error, "cannot publish the receipt of a rename, so the old entry stays");
+                        return Ok(result);
+                    }
+                    // Otherwise only the old entry leads to the repositories that were deleted under `name`, or
+                    // leads a listing to a repository that keeps being renamed.
+                    if resolution.entry.predecessor.is_none() && resolution.entry.rename_nonce.is_none() {
+                        self.remove_entry(credential, resolution).await;
+                    }
+                    return Ok(result);
                 }
-                return Ok(());
             }
-        }
-        Err(build_contention_error(name))
+            Err(build_contention_error(name))
+        });
+        self.run_operation(request, name, operation).await.map(drop)
     }
 
     /// Applies `edit_settings` atomically, and returns all settings as they then are. Returns `None` without a change
     /// if the repository has another version than `expected_version`.
     pub async fn update_settings(
         self: &Arc<Self>,
-        credential: Credential,
+        request: impl Into<CatalogRequest>,
         name: &RepositoryName,
         expected_version: Option<&str>,
         edit_settings: impl Fn(&mut MutableSettings),
     ) -> Result<Option<(RepositorySettings, MutableSettings)>> {
+        let request @ CatalogRequest { credential, .. } = request.into();
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let resolution = self.resolve_valid_name(name).await?;
+            let resolution = self.resolve_valid_name(name).await;
+            if let Some(result) = self.find_result(request, name).await? {
+                return Ok(Some(result.into_settings()));
+            }
+            let resolution = resolution?;
             let version = format_settings_version(&resolution.root.repository, &resolution.root.value);
             if expected_version.is_some_and(|expected| expected != version) {
                 return Ok(None);
             }
-            let mut record = resolution.build_record();
+            let (root, mut record) = (&resolution.root, resolution.build_record());
+            record.receipt = request.build_receipt(name);
             edit_settings(&mut record.settings);
-            let settings = (RepositorySettings::from_record(&record), record.settings.clone());
-            if record.settings == resolution.root.value.get_settings()
-                || self.swap_record(credential, &resolution.root, record).await?
-            {
+            let settings = CatalogResult::from_record(&record).into_settings();
+            let is_applied = if record.settings != root.value.get_settings() {
+                self.swap_record(credential, root, record).await?
+            } else if record.receipt.is_some() {
+                // A duplicate must not undo a later change. The version of the settings stays.
+                let new = Root::Recorded { record: Box::new(record), nonce: root.value.get_nonce() };
+                self.swap_root(credential, root, new).await?
+            } else {
+                true
+            };
+            if is_applied {
                 return Ok(Some(settings));
             }
         }

@@ -67,7 +67,7 @@ pub(super) fn build_substitute_record(repository: &RepositoryId, name: Repositor
         rename_count: 0,
         has_only_valid_objects: false,
     };
-    RootRecord { entry, state: RepositoryState::Live, settings: MutableSettings::default() }
+    RootRecord { entry, state: RepositoryState::Live, settings: MutableSettings::default(), receipt: None }
 }
 
 /// Returns the stored value of the register `name`, and those of the votes for it.

@@ -9,6 +9,7 @@ use refquorum_storage::Storage;
 use refquorum_types::{RefName, RepositoryId, RepositoryKey, RepositoryName};
 use serde::{Deserialize, Serialize};
 
+use super::receipts::PendingReceipt;
 use crate::encoding::decode_value;
 use crate::replica_host::read_stored_value;
 
@@ -75,6 +76,8 @@ pub(super) struct RootRecord {
     pub entry: CatalogEntry,
     pub state: RepositoryState,
     pub settings: MutableSettings,
+    #[serde(with = "refquorum_types::added_field")]
+    pub receipt: Option<PendingReceipt>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -47,7 +47,7 @@ impl Resolution {
     /// Returns the record that is equivalent to a valid resolution.
     pub fn build_record(&self) -> RootRecord {
         let settings = self.root.value.get_settings();
-        RootRecord { entry: self.entry.clone(), state: RepositoryState::Live, settings }
+        RootRecord { entry: self.entry.clone(), state: RepositoryState::Live, settings, receipt: None }
     }
 
     /// Returns the repository that was last deleted under the name. It may have expired.
@@ -79,7 +79,7 @@ impl Repositories {
     }
 
     /// Returns the value and its version. Fails if they are from a recovery that this node has yet to learn of.
-    async fn read_catalog_register(&self, request: ReadRegister) -> Result<(Option<Bytes>, u64)> {
+    pub(super) async fn read_catalog_register(&self, request: ReadRegister) -> Result<(Option<Bytes>, u64)> {
         let register = self.replicas.read_versioned_register(request).await?;
         if register.recovery_epoch > self.context.membership.get_recovery_epoch() {
             return Err(Error::NoQuorum("the cluster map of this node lacks the latest recovery".into()));
@@ -147,14 +147,22 @@ impl Repositories {
         expected: Option<Bytes>,
         new: Option<&CatalogEntry>,
     ) -> Result<bool> {
-        let request = SwapRegister {
+        self.replicas.swap_register(credential, self.build_entry_swap(name, expected, new)?).await
+    }
+
+    pub(super) fn build_entry_swap(
+        &self,
+        name: &RepositoryName,
+        expected: Option<Bytes>,
+        new: Option<&CatalogEntry>,
+    ) -> Result<SwapRegister> {
+        Ok(SwapRegister {
             repository: self.get_catalog_id(name)?,
             name: ENTRY_NAME.clone(),
             expected,
             new: new.map(|entry| encode_value(entry).into()),
             removes_descendants: false,
-        };
-        self.replicas.swap_register(credential, request).await
+        })
     }
 
     pub(super) async fn swap_root(
@@ -163,6 +171,7 @@ impl Repositories {
         old: &ObservedRoot,
         new: Root,
     ) -> Result<bool> {
+        self.publish_receipt(&old.value).await?;
         let request = SwapRegister {
             repository: old.repository.clone(),
             name: ROOT_NAME.clone(),
@@ -204,13 +213,14 @@ impl Repositories {
     }
 
     /// Ensures that an invalid entry stays invalid, or returns false if its root has changed. The entry may belong
-    /// to a rename or an undeletion in progress, which a rewrite of the root makes fail.
+    /// to a rename or an undeletion in progress, which a rewrite of the root makes fail. Afterwards, no receipt
+    /// depends on the entry.
     pub(super) async fn fence_entry(&self, credential: Credential, resolution: &Resolution) -> Result<bool> {
         let mut root = resolution.root.value.clone();
         match &mut root {
             Root::Deleted => return Ok(true),
             Root::Recorded { record, .. } if record.entry.is_equivalent(&resolution.entry) => {
-                return Ok(true);
+                return self.publish_receipt(&resolution.root.value).await.map(|()| true);
             }
             Root::Named { nonce, .. } | Root::Unchanged { nonce } | Root::Recorded { nonce, .. } => {
                 *nonce = self.context.environment.generate_random();

@@ -1,0 +1,110 @@
+//! Identifies repeated requests, by the header `Idempotency-Key` or by their signature.
+
+use http::request::Parts;
+use http::{HeaderName, HeaderValue, StatusCode};
+use http_body_util::BodyExt;
+use refquorum_cluster::{CatalogRequest, Error as ClusterError, Repository, RequestDigest};
+use refquorum_config::SIGNATURE_HEADER;
+use refquorum_types::ClusterVersion;
+
+use crate::call::Call;
+use crate::error::{Error, Result};
+use crate::response::{JSON_TYPE, Response, build_error_response, build_ok_response};
+use crate::route::{AdminRoute, RepositoryRoute, Route};
+
+pub(crate) const IDEMPOTENCY_KEY_HEADER: HeaderName = HeaderName::from_static("idempotency-key");
+/// Has the value `refused` in a 504 whose own attempt had no effect.
+const ATTEMPT_HEADER: HeaderName = HeaderName::from_static("refquorum-attempt");
+const MAX_KEY_LENGTH: usize = 128;
+
+pub(crate) fn check_key(field: &str, key: &[u8]) -> Result<()> {
+    match (1..=MAX_KEY_LENGTH).contains(&key.len()) && key.iter().all(u8::is_ascii_graphic) {
+        true => Ok(()),
+        false => Err(Error::from_invalid(format_args!(
+            "{field}: expected 1 to {MAX_KEY_LENGTH} visible ASCII characters"
+        ))),
+    }
+}
+
+impl Route<'_> {
+    /// The other routes ignore the header.
+    pub fn accepts_idempotency_key(self) -> bool {
+        use {AdminRoute::*, RepositoryRoute::*};
+        matches!(
+            self,
+            Self::Repository(_, UpdateRefs | CreateCommit)
+                | Self::Admin(
+                    CreateRepository(_)
+                        | UpdateRepository(_)
+                        | RenameRepository(_)
+                        | DeleteRepository(_)
+                        | UndeleteRepository(_)
+                )
+        )
+    }
+}
+
+/// Reports the refusal of a request with a key as an unknown outcome. A refusal promises that the request never takes
+/// effect, but an earlier attempt may have committed, or may be waiting on another node.
+pub(crate) fn convert_refusal(route: Route<'_>, head: &Parts, error: &Error) -> Option<Response> {
+    let has_key = route.accepts_idempotency_key() && head.headers.contains_key(IDEMPOTENCY_KEY_HEADER);
+    (has_key && error.classify_error().0 == StatusCode::SERVICE_UNAVAILABLE).then(|| {
+        let message = format!("{error}; only another attempt with this Idempotency-Key can have an effect");
+        let mut response =
+            build_error_response(&Error::new(StatusCode::GATEWAY_TIMEOUT, "outcome_unknown", message), true);
+        response.headers_mut().insert(ATTEMPT_HEADER, HeaderValue::from_static("refused"));
+        response
+    })
+}
+
+impl Call<'_> {
+    /// Returns `None` for a request without the header.
+    async fn compute_digest(&self) -> Result<Option<RequestDigest>> {
+        let keys: Vec<_> = self.head.headers.get_all(IDEMPOTENCY_KEY_HEADER).iter().collect();
+        let key = match keys[..] {
+            [] => return Ok(None),
+            [key] => key.as_bytes(),
+            _ => return Err(Error::from_invalid("header Idempotency-Key is repeated")),
+        };
+        check_key("header Idempotency-Key", key)?;
+        self.server.cluster.context.require_version(ClusterVersion::V7, "the header Idempotency-Key")?;
+        let Parts { method, uri, .. } = self.head;
+        // The input for the field `idempotency_key` starts with a brace, so no digest of a header equals one of those.
+        let target = format!("{method} {}?{}\n", uri.path(), uri.query().unwrap_or_default());
+        let (prefix, body) = ([target.as_bytes(), key, b"\n"].concat(), self.body.clone());
+        let hash_request = move || Ok(Some(RequestDigest::from_bytes(&[&prefix[..], &body].concat())));
+        self.server.blocking_tasks.run_sized_task(self.body.len(), hash_request).await
+    }
+
+    /// Returns the digest of a write to `repository`, if it has the header.
+    pub async fn compute_write_digest(&self, repository: &Repository) -> Result<Option<RequestDigest>> {
+        // A barrier precedes `upgrade_required`, because another node may have executed an earlier attempt.
+        if self.head.headers.contains_key(IDEMPOTENCY_KEY_HEADER) {
+            repository.confirm_root().await?;
+        }
+        self.compute_digest().await
+    }
+
+    pub async fn build_catalog_request(&self) -> Result<CatalogRequest> {
+        Ok(CatalogRequest { credential: self.credential, digest: self.compute_digest().await? })
+    }
+
+    /// Checks the signature, and runs `handler` at most once for it. A repetition gets the first response.
+    pub async fn run_signed_handler(
+        &self,
+        handler: impl Future<Output = Result<Response>>,
+    ) -> Result<Response> {
+        self.check_signature()?;
+        // The MAC covers the expiry and has one valid encoding, whereas the expiry can have leading zeros.
+        let mac = self.head.headers[SIGNATURE_HEADER].as_bytes().rsplit(|byte| *byte == b'.').next();
+        let digest = RequestDigest::from_bytes(mac.expect("a split has at least one part"));
+        let operation = Box::pin(async {
+            let body = handler.await?.into_body().collect().await;
+            Ok::<_, Error>(body.map_err(|error| ClusterError::OutcomeUnknown(error.to_string()))?.to_bytes())
+        });
+        let repositories = &self.server.cluster.repositories;
+        let body =
+            repositories.run_signed_request(digest, operation, |error| !error.is_outcome_unknown()).await?;
+        Ok(build_ok_response(JSON_TYPE, body))
+    }
+}
