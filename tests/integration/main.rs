@@ -35,6 +35,7 @@ mod guarantees;
 mod harness;
 mod history;
 mod history_purges;
+mod idempotency;
 mod invalid_push;
 mod keep_alive;
 mod large_transactions;

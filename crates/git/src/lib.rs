@@ -26,6 +26,7 @@ mod space_check;
 mod spool_file;
 mod substitute_bases;
 mod temporary_file;
+pub mod trailers;
 pub mod upload_pack;
 mod zlib;
 

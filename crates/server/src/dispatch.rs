@@ -18,6 +18,7 @@ use crate::call::{
     Call, MAX_ATTEMPT_COUNT, Origin, REQUEST_ID_HEADER, RequestId, confirm_answer, parse_repository_name,
 };
 use crate::error::{Error, Result};
+use crate::idempotency::convert_refusal;
 use crate::read_batch::ReadBatch;
 use crate::response::{Response, TEXT_TYPE, build_error_response, build_ok_response, disable_keep_alive};
 use crate::route::{
@@ -64,7 +65,8 @@ pub(crate) async fn handle_request(
     };
     let mut response = result.unwrap_or_else(|error| {
         error.log_error(request_id.as_str());
-        build_error_response(&error, head.uri.path().starts_with(API_PREFIX))
+        let response = known_route.and_then(|route| convert_refusal(route, &head, &error));
+        response.unwrap_or_else(|| build_error_response(&error, head.uri.path().starts_with(API_PREFIX)))
     });
     if !body.is_finished() && !Box::pin(body.discard_rest(DISCARD_TIMEOUT)).await {
         disable_keep_alive(&mut response);

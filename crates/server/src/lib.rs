@@ -13,6 +13,7 @@ mod connection;
 mod dispatch;
 mod error;
 mod hot_repositories;
+mod idempotency;
 mod listing;
 mod metrics;
 mod node;

@@ -10,6 +10,7 @@ use refquorum_types::NodeId;
 use crate::call::{Call, GIT_PROTOCOL_HEADER, REQUEST_ID_HEADER};
 use crate::connection::get_executor_kind;
 use crate::error::Result;
+use crate::idempotency::IDEMPOTENCY_KEY_HEADER;
 
 /// Marks the refusal of a node that is shutting down, which another replica would not repeat.
 pub(crate) const SHUTDOWN_HEADER: HeaderName = HeaderName::from_static("refquorum-shutdown");
@@ -33,6 +34,7 @@ pub(crate) async fn forward_call(
             AUTHORIZATION,
             ACCEPT_ENCODING,
             GIT_PROTOCOL_HEADER,
+            IDEMPOTENCY_KEY_HEADER,
             const { HeaderName::from_static(SIGNATURE_HEADER) },
         ] {
             if let Some(value) = call.head.headers.get(&name) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use refquorum_placement::{ClusterMap, Node, NodeState};
-use refquorum_types::{GroupId, NodeId, SEAT_COUNT};
+use refquorum_types::{ClusterVersion, GroupId, NodeId, SEAT_COUNT};
 use serde::{Deserialize, Serialize};
 
 use super::MembershipDriver;
@@ -31,6 +31,7 @@ pub struct ClusterStatus {
     /// The generations of the recoveries of group 0, oldest first.
     pub lineage: Vec<String>,
     pub map_version: u64,
+    pub cluster_version: ClusterVersion,
     pub group_count: usize,
     /// Whether no seat has to move, no declaration is pending, and every node that holds a seat votes in all of them
     /// under this map and has checked their names.
@@ -151,6 +152,7 @@ impl MembershipDriver {
             cluster_id: format!("{:016x}", map.cluster_id),
             lineage: map.lineage.iter().map(|generation| format!("{generation:016x}")).collect(),
             map_version: map.version,
+            cluster_version: map.cluster_version,
             group_count: map.groups.len(),
             is_settled: nodes.iter().all(is_node_settled)
                 && view.state.declarations.is_empty()

@@ -69,7 +69,7 @@ impl Rpc for CoordinatedRead {
 }
 
 /// A compare-and-swap. `None` means absent.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SwapRegister {
     pub repository: RepositoryId,
     pub name: RefName,
@@ -98,6 +98,9 @@ pub(crate) enum SwapOutcome {
 pub(crate) struct AuthorizedSwap {
     swap: SwapRegister,
     token: Option<RevocationKey>,
+    /// Commits atomically with `swap`, in the same repository. Requires cluster version 7.
+    #[serde(with = "refquorum_types::added_field")]
+    second_swap: Option<SwapRegister>,
 }
 
 impl Rpc for AuthorizedSwap {
@@ -107,7 +110,7 @@ impl Rpc for AuthorizedSwap {
     type Response = SwapOutcome;
 
     async fn execute(self, replicas: &Arc<ReplicaHost>, _caller: NodeId) -> RpcResult<SwapOutcome> {
-        let (Self { swap, token }, context) = (self, replicas.context.clone());
+        let (Self { swap, token, second_swap }, context) = (self, replicas.context.clone());
         let is_voter = || replicas.context.membership.get_acceptor_seats(&swap.repository).is_some();
         if !is_voter() {
             return Ok(SwapOutcome::NotVoter);
@@ -118,11 +121,14 @@ impl Rpc for AuthorizedSwap {
         let latest_transaction = Arc::new(std::sync::Mutex::default());
         let request = UpdateRequest {
             is_exclusive: handle.get_registers().iterate_prefix(&format!("{}/", swap.name)).next().is_some(),
-            commands: vec![Command {
-                name: swap.name.clone(),
-                expected: swap.expected.clone().map(Value::Data),
-                new: swap.new.clone().map(Value::Data),
-            }],
+            commands: std::iter::once(&swap)
+                .chain(&second_swap)
+                .map(|swap| Command {
+                    name: swap.name.clone(),
+                    expected: swap.expected.clone().map(Value::Data),
+                    new: swap.new.clone().map(Value::Data),
+                })
+                .collect(),
             removes_descendants: swap.removes_descendants,
             latest_transaction: Some(latest_transaction.clone()),
             authorization: token.map(|_| replicas.build_authorization(&handle, is_token_valid.clone())),
@@ -154,7 +160,7 @@ impl Rpc for AuthorizedSwap {
             }
             UpdateOutcome::Committed => SwapOutcome::Swapped,
             UpdateOutcome::Rejected(rejections) => match rejections[..] {
-                [(_, Rejection::SizeLimit { .. })] => SwapOutcome::Refused,
+                [(_, Rejection::SizeLimit { .. }), ..] => SwapOutcome::Refused,
                 _ => SwapOutcome::Stale,
             },
             UpdateOutcome::Superseded if !is_token_valid() => SwapOutcome::Revoked,
@@ -208,7 +214,17 @@ impl ReplicaHost {
         credential: Credential,
         swap: SwapRegister,
     ) -> Result<bool> {
-        let request = AuthorizedSwap { swap, token: credential.get_revocation_key() };
+        self.swap_registers(credential, swap, None).await
+    }
+
+    /// Like [`Self::swap_register`], for a transaction that also performs `second_swap` in the same repository.
+    pub(crate) async fn swap_registers(
+        self: &Arc<Self>,
+        credential: Credential,
+        swap: SwapRegister,
+        second_swap: Option<SwapRegister>,
+    ) -> Result<bool> {
+        let request = AuthorizedSwap { swap, token: credential.get_revocation_key(), second_swap };
         for node in self.list_coordinators_by_space(request.swap.repository.group) {
             match self.call_node(node, request.clone()).await {
                 Ok(SwapOutcome::Swapped) => return Ok(true),

@@ -10,6 +10,7 @@ use super::ReplicaHost;
 use crate::NodeContext;
 use crate::repository::catalog::is_deletion_marker;
 use crate::repository::history::HORIZON_NAME;
+use crate::repository::receipts::RECEIPT_PREFIX;
 
 /// A write takes this multiple of its register's size, for the vote, the register and the history in log and index.
 const WRITE_AMPLIFICATION: u64 = 4;
@@ -44,6 +45,10 @@ impl RegisterChange {
             let kind = match (&repository.key, value) {
                 (RepositoryKey::Git { .. }, Some(Value::Object(_))) => ChangeKind::Growth,
                 (RepositoryKey::Git { .. }, _) if writes_horizon || is_deletion_marker(name, value) => {
+                    ChangeKind::Essential
+                }
+                // A purge first publishes the receipt in the root.
+                (RepositoryKey::CatalogEntry(_), _) if name.as_str().starts_with(RECEIPT_PREFIX) => {
                     ChangeKind::Essential
                 }
                 (RepositoryKey::CatalogEntry(_), Some(_)) => ChangeKind::Growth,

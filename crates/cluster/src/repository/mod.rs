@@ -10,7 +10,8 @@ mod inspection;
 mod listing;
 mod reads;
 pub(crate) mod receipt_archive;
-mod receipts;
+pub(crate) mod receipts;
+mod signed_requests;
 mod snapshot;
 mod unshallowed_commits;
 mod update;
@@ -21,6 +22,7 @@ use std::sync::atomic::AtomicBool;
 use refquorum_types::{RepositoryId, RepositoryName};
 
 use self::catalog::NameCache;
+pub use self::catalog::receipts::CatalogRequest;
 pub use self::catalog::renamed::RenamedPage;
 pub use self::catalog::{MutableSettings, PurgeScope, RepositorySettings};
 use self::claims::Claims;
@@ -52,6 +54,7 @@ pub struct Repositories {
     pub(crate) claims: Arc<Claims>,
     pub(crate) collector: Arc<Collector>,
     names: NameCache,
+    signed_receipt_lock: tokio::sync::Mutex<()>,
     clone_tips: CloneTips,
     unshallowed_commits: UnshallowedCommits,
     large_update_bytes: tokio::sync::Semaphore,
@@ -74,6 +77,7 @@ impl Service for Repositories {
         router.add_rpc::<catalog::renamed::ScanRenamed>(self);
         router.add_rpc::<clone_tips::RecordCloneTips>(self);
         router.add_rpc::<unshallowed_commits::ExchangeUnshallowed>(self);
+        router.add_rpc::<signed_requests::SwapSignedReceipt>(self);
         router.add_rpc::<inspection::InspectReplica>(self);
         router.add_rpc::<listing::ListNames>(self);
         router.add_rpc::<receipt_archive::FindReceipt>(self);
@@ -93,6 +97,7 @@ impl Repositories {
             names: NameCache::default(),
             large_update_bytes: tokio::sync::Semaphore::new(update::MAX_LARGE_SIZE_IN_FLIGHT),
             observed_locks: update::ObservedLocks::default(),
+            signed_receipt_lock: tokio::sync::Mutex::default(),
             clone_tips: CloneTips::default(),
             unshallowed_commits: UnshallowedCommits::default(),
             has_contention: Arc::default(),

@@ -84,11 +84,13 @@ pub(crate) async fn replace_node(call: &Call<'_>, node: &str) -> Result<Response
     (status = 200, description = "The merges continue in the background", body = MapChange),
 ))]
 pub(crate) async fn declare_node_lost(call: &Call<'_>, node: &str) -> Result<Response> {
-    call.check_signature()?;
-    let LossDeclaration { accept_data_loss } = call.parse_json().await?;
-    Ok(build_change_response(
-        call.server.cluster.membership.declare_node_lost(call.credential, node, accept_data_loss).await?,
-    ))
+    call.run_signed_handler(async {
+        let LossDeclaration { accept_data_loss } = call.parse_json().await?;
+        Ok(build_change_response(
+            call.server.cluster.membership.declare_node_lost(call.credential, node, accept_data_loss).await?,
+        ))
+    })
+    .await
 }
 
 /// Let a draining or dead node hold seats again. Needs an admin token.
@@ -118,16 +120,21 @@ pub(crate) async fn remove_node(call: &Call<'_>, node: &str) -> Result<Response>
 ))]
 pub(crate) async fn recover_groups(call: &Call<'_>) -> Result<Response> {
     let request = call.parse_json::<RecoveryRequest>().await?;
-    if request.accept_data_loss {
-        call.check_signature()?;
-    }
-    let report = call
-        .server
-        .cluster
-        .membership
-        .recover_groups(call.credential, &request.lost_nodes, request.accept_data_loss, request.related_refs)
-        .await?;
-    Ok(build_json_response(StatusCode::OK, &report))
+    let handler = async {
+        let report = call
+            .server
+            .cluster
+            .membership
+            .recover_groups(
+                call.credential,
+                &request.lost_nodes,
+                request.accept_data_loss,
+                request.related_refs,
+            )
+            .await?;
+        Ok(build_json_response(StatusCode::OK, &report))
+    };
+    if request.accept_data_loss { call.run_signed_handler(handler).await } else { handler.await }
 }
 
 /// Reserve five nodes for the placement group of a repository. Needs an admin token.

@@ -43,20 +43,25 @@ pub(crate) async fn list_divergences(call: &Call<'_>) -> Result<Response> {
 ))]
 pub(crate) async fn resolve_divergence(call: &Call<'_>) -> Result<Response> {
     let ResolutionRequest { id, keep, skip_unreachable, related_refs } = call.parse_json().await?;
+    let handler = async {
+        let ResolutionReport { reverted_refs, unreverted_refs, conflicting_refs, ambiguous_refs } = call
+            .server
+            .cluster
+            .divergences
+            .resolve_divergence(call.credential, id.clone(), &keep, skip_unreachable, related_refs)
+            .await?;
+        let response = json!({
+            "id": id, "reverted_refs": reverted_refs, "unreverted_refs": unreverted_refs,
+            "conflicting_refs": conflicting_refs, "ambiguous_refs": ambiguous_refs,
+        });
+        Ok(build_json_response(StatusCode::OK, &response))
+    };
     // The revocation list is one of the system registers, so no replica of a diverged one is certain to have it all.
     match id == SYSTEM_DIVERGENCE_ID {
-        true => call.check_signature()?,
-        false => call.confirm_token(None).await?,
+        true => call.run_signed_handler(handler).await,
+        false => {
+            call.confirm_token(None).await?;
+            handler.await
+        }
     }
-    let ResolutionReport { reverted_refs, unreverted_refs, conflicting_refs, ambiguous_refs } = call
-        .server
-        .cluster
-        .divergences
-        .resolve_divergence(call.credential, id.clone(), &keep, skip_unreachable, related_refs)
-        .await?;
-    let response = json!({
-        "id": id, "reverted_refs": reverted_refs, "unreverted_refs": unreverted_refs,
-        "conflicting_refs": conflicting_refs, "ambiguous_refs": ambiguous_refs,
-    });
-    Ok(build_json_response(StatusCode::OK, &response))
 }

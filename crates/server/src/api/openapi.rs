@@ -7,6 +7,7 @@ use utoipa::OpenApi;
 
 use super::{audit, cluster, commits, contents, divergences, refs, repositories, tokens};
 use crate::response::{ErrorResponse, JSON_TYPE, Response, build_ok_response};
+use crate::route::Route;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -58,7 +59,14 @@ static DOCUMENT: LazyLock<String> = LazyLock::new(|| {
         json!({"bearer": {"type": "http", "scheme": "bearer"}, "basic": {"type": "http", "scheme": "basic"}});
     document["security"] = json!([{"bearer": []}, {"basic": []}]);
     for (path, item) in document["paths"].as_object_mut().into_iter().flatten() {
-        item.as_object_mut().into_iter().flatten().for_each(|(_, operation)| complete_operation(operation));
+        for (method, operation) in item.as_object_mut().into_iter().flatten() {
+            complete_operation(operation);
+            let (method, path) =
+                (method.to_uppercase().parse().expect("a key is a method"), format!("/api/v1{path}"));
+            if Route::parse_request(&method, &path, None).is_ok_and(Route::accepts_idempotency_key) {
+                add_idempotency_key(operation);
+            }
+        }
         let names = path.split('/').filter_map(|part| part.strip_prefix('{')?.strip_suffix('}'));
         item["parameters"] = names.map(describe_path_parameter).collect();
     }
@@ -71,6 +79,16 @@ fn complete_operation(operation: &mut Value) {
         "description": "After 4xx or 503 a write did not happen and never will. After 504 it may have.",
         "content": {"application/json": {"schema": {"$ref": "#/components/schemas/ErrorResponse"}}},
     });
+}
+
+fn add_idempotency_key(operation: &mut Value) {
+    let description = "Of the requests with one key, method, path and body in 24 hours, at most one takes effect. \
+        The others get its result.";
+    let schema = json!({"type": "string", "pattern": "^[!-~]{1,128}$"});
+    let header =
+        json!({"name": "Idempotency-Key", "in": "header", "description": description, "schema": schema});
+    operation["parameters"] =
+        operation["parameters"].as_array().into_iter().flatten().cloned().chain([header]).collect();
 }
 
 fn describe_path_parameter(name: &str) -> Value {
@@ -92,7 +110,6 @@ pub(crate) fn serve_document() -> Response {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::route::Route;
 
     #[test]
     fn checked_in_document_is_current() {

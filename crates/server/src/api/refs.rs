@@ -3,8 +3,8 @@
 use std::time::{Duration, SystemTime};
 
 use http::StatusCode;
-use refquorum_cluster::{RefError, RefUpdate, Repository, Selector};
-use refquorum_git::PackData;
+use refquorum_cluster::{Receipt, RefError, RefUpdate, Repository, RequestDigest, Selector};
+use refquorum_git::{BuiltCommit, PackData};
 use refquorum_types::{ObjectId, RefName, RefTarget};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -161,12 +161,30 @@ pub(crate) async fn update_refs(call: &Call<'_>, repository: &Repository) -> Res
         return Err(Error::from_invalid("updates is empty"));
     }
     repository.check_current()?;
-    apply_transaction(call, repository, &updates, None).await?;
+    match call.compute_write_digest(repository).await? {
+        None => apply_transaction(call, repository, &updates, None).await?,
+        Some(digest) => drop(apply_transaction_once(call, repository, &updates, None, digest).await?),
+    }
     Ok(build_transaction_response(updates.len()))
 }
 
 pub(crate) fn build_transaction_response(updated_ref_count: usize) -> Response {
     build_json_response(StatusCode::OK, &TransactionResult { updated_ref_count })
+}
+
+/// Returns the receipt of a duplicate that has taken effect instead of this request.
+pub(super) async fn apply_transaction_once(
+    call: &Call<'_>,
+    repository: &Repository,
+    updates: &[RefUpdate],
+    commit: Option<BuiltCommit>,
+    digest: RequestDigest,
+) -> Result<Option<Receipt>> {
+    match repository.update_refs_once(&call.build_writer(), updates, commit, digest).await? {
+        Ok(None) => Ok(None),
+        Ok(receipt) => call.check_token().map(|()| receipt),
+        Err((index, error)) => Err(Error::from_ref_error(&updates[index].name, &error)),
+    }
 }
 
 pub(super) async fn apply_transaction(

@@ -96,7 +96,11 @@ pub(crate) async fn create_repository(call: &Call<'_>, name: &str) -> Result<Res
         object_format: request.object_format.unwrap_or_default(),
     };
     let summary = build_summary(&name, &settings.default_branch, settings.object_format);
-    call.server.cluster.repositories.create_repository(call.credential, &name, settings).await?;
+    call.server
+        .cluster
+        .repositories
+        .create_repository(call.build_catalog_request().await?, &name, settings)
+        .await?;
     Ok(build_json_response(StatusCode::CREATED, &summary))
 }
 
@@ -157,8 +161,9 @@ pub(crate) async fn update_repository(call: &Call<'_>, name: &str) -> Result<Res
     };
     let (repositories, old_version) =
         (&call.server.cluster.repositories, request.old_settings_version.as_deref());
-    let Some((fixed, mutable)) =
-        repositories.update_settings(call.credential, &name, old_version, edit_settings).await?
+    let Some((fixed, mutable)) = repositories
+        .update_settings(call.build_catalog_request().await?, &name, old_version, edit_settings)
+        .await?
     else {
         let message = format_args!("the settings_version of {name} differs from old_settings_version");
         return Err(Error::new(StatusCode::CONFLICT, "stale_settings", message));
@@ -176,13 +181,12 @@ pub(crate) async fn update_repository(call: &Call<'_>, name: &str) -> Result<Res
 pub(crate) async fn delete_repository(call: &Call<'_>, name: &str) -> Result<Response> {
     let (name, repositories) = (parse_repository_name(name)?, &call.server.cluster.repositories);
     let parse_flag = |name| call.parse_parameter(name).map(Option::unwrap_or_default);
+    let request = call.build_catalog_request().await?;
     match (parse_flag("purge")?, parse_flag("deleted_only")?) {
-        (false, false) => repositories.delete_repository(call.credential, &name).await?,
+        (false, false) => repositories.delete_repository(request, &name).await?,
         (false, true) => return Err(Error::from_invalid("deleted_only=true needs purge=true")),
-        (true, false) => repositories.purge_repositories(call.credential, &name, PurgeScope::All).await?,
-        (true, true) => {
-            repositories.purge_repositories(call.credential, &name, PurgeScope::DeletedOnly).await?
-        }
+        (true, false) => repositories.purge_repositories(request, &name, PurgeScope::All).await?,
+        (true, true) => repositories.purge_repositories(request, &name, PurgeScope::DeletedOnly).await?,
     }
     Ok(build_empty_response())
 }
@@ -193,7 +197,12 @@ pub(crate) async fn delete_repository(call: &Call<'_>, name: &str) -> Result<Res
 ))]
 pub(crate) async fn undelete_repository(call: &Call<'_>, name: &str) -> Result<Response> {
     let name = parse_repository_name(name)?;
-    let settings = call.server.cluster.repositories.undelete_repository(call.credential, &name).await?;
+    let settings = call
+        .server
+        .cluster
+        .repositories
+        .undelete_repository(call.build_catalog_request().await?, &name)
+        .await?;
     let summary = build_summary(&name, &settings.default_branch, settings.object_format);
     Ok(build_json_response(StatusCode::OK, &summary))
 }
@@ -215,7 +224,7 @@ pub(crate) async fn rename_repository(call: &Call<'_>, name: &str) -> Result<Res
     call.server
         .cluster
         .repositories
-        .rename_repository(call.credential, &parse_repository_name(name)?, &new_name)
+        .rename_repository(call.build_catalog_request().await?, &parse_repository_name(name)?, &new_name)
         .await?;
     Ok(build_json_response(StatusCode::OK, &request))
 }
