@@ -1,9 +1,11 @@
 //! Calls the JSON API, and repeats a request on the next URL when that is safe.
 
+mod idempotency;
+
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
@@ -102,11 +104,21 @@ pub(crate) struct Client {
     pub token_keys: Option<TokenKeys>,
     /// Indexes `urls`. It stays on a URL until a request to it fails.
     current_url_index: Arc<AtomicUsize>,
+    /// See [`Self::call_api_once`].
+    accepts_idempotency_keys: OnceLock<bool>,
 }
 
 impl Client {
     pub fn new(agent: Agent, urls: Vec<String>, token: String, ca_file: Option<PathBuf>) -> Self {
-        Self { agent, urls, token, ca_file, token_keys: None, current_url_index: Arc::default() }
+        Self {
+            agent,
+            urls,
+            token,
+            ca_file,
+            token_keys: None,
+            current_url_index: Arc::default(),
+            accepts_idempotency_keys: OnceLock::new(),
+        }
     }
 
     /// Returns a client that can only read the repository which has `name` now, and only while it keeps the name.
@@ -161,6 +173,9 @@ impl Client {
         let body = body.into_with_config().limit(MAX_RESPONSE_SIZE).read_to_vec().map_err(convert_error)?;
         match head.status.is_success() {
             true => Ok(body),
+            false if head.headers.get("Refquorum-Attempt").is_some_and(|value| value == "refused") => {
+                Err(RequestError::from_refused_attempt(&body).into())
+            }
             false => Err(RequestError::from_response(head.status.as_u16(), &body).into()),
         }
     }
@@ -174,7 +189,20 @@ impl Client {
         body: &Value,
         timeout: Option<Duration>,
     ) -> Result<T> {
-        let mut request = Request::builder()
+        self.send_built_request(Request::builder(), url, method, path, body, timeout)
+    }
+
+    /// Like [`Self::send_request`], with the headers of `builder`.
+    fn send_built_request<T: DeserializeOwned>(
+        &self,
+        builder: Builder,
+        url: &str,
+        method: &Method,
+        path: &str,
+        body: &Value,
+        timeout: Option<Duration>,
+    ) -> Result<T> {
+        let mut request = builder
             .method(method)
             .uri(format!("{url}/api/v1/{path}"))
             .header("Content-Type", "application/json");
@@ -230,7 +258,7 @@ impl Client {
     }
 
     pub fn create_repository(&self, name: &RepositoryName, settings: &RepositorySettings) -> Result<Value> {
-        self.call_api(Method::PUT, &format!("repos/{name}"), &serde_json::to_value(settings)?)
+        self.call_api_once(Method::PUT, &format!("repos/{name}"), &serde_json::to_value(settings)?)
     }
 
     pub fn set_size_limit(&self, name: &RepositoryName, max_stored_size: Option<u64>) -> Result<Value> {
@@ -249,7 +277,7 @@ impl Client {
     }
 
     pub fn send_settings(&self, name: &RepositoryName, settings: &Value) -> Result<Value> {
-        self.call_api(Method::PATCH, &format!("repos/{name}"), settings).map_err(|error| match error.downcast_ref() {
+        self.call_api_once(Method::PATCH, &format!("repos/{name}"), settings).map_err(|error| match error.downcast_ref() {
             Some(cause @ (RequestError::Transport { .. } | RequestError::Status { status: 500.., .. })) if !cause.is_refusal() => {
                 anyhow!("{cause}; the change {settings} may still take effect, so check the settings once that node runs again")
             }

@@ -6,7 +6,6 @@ use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use refquorum_types::{ObjectFormat, RepositoryName};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use ureq::http::Method;
@@ -125,26 +124,28 @@ pub(crate) fn run_repository_command(
         }
         RepositoryCommand::Rename { repository: NameArgument { name }, new_name } => {
             let (path, request) = (format!("repos/{name}/rename"), json!({"name": new_name}));
-            let response: Value = client.call_api(Method::POST, &path, &request)?;
+            let response: Value = client.call_api_once(Method::POST, &path, &request)?;
             output.print_result(&response, format_args!("renamed {name} to {new_name}"))
         }
         RepositoryCommand::Delete(NameArgument { name }) => {
-            client.call_api::<Value>(Method::DELETE, &format!("repos/{name}"), &Value::Null)?;
+            client.call_api_once::<Value>(Method::DELETE, &format!("repos/{name}"), &Value::Null)?;
             output.print_result(&json!({"name": name}), format_args!("deleted {name}"))
         }
         RepositoryCommand::Update { repository: NameArgument { name }, max_stored_size } => {
             let request = json!({"max_stored_size": max_stored_size});
-            let response: Value = client.call_api(Method::PATCH, &format!("repos/{name}"), &request)?;
+            let response: Value = client.call_api_once(Method::PATCH, &format!("repos/{name}"), &request)?;
             output.print_result(&response, format_args!("updated {name}"))
         }
         RepositoryCommand::Undelete(NameArgument { name }) => {
             let response: Value =
-                client.call_api(Method::POST, &format!("repos/{name}/undelete"), &Value::Null)?;
+                client.call_api_once(Method::POST, &format!("repos/{name}/undelete"), &Value::Null)?;
             output.print_result(&response, format_args!("undeleted {name}"))
         }
         RepositoryCommand::Purge { repository: NameArgument { name }, deleted_only } => {
             let path = format!("repos/{name}?purge=true&deleted_only={deleted_only}");
-            call_erasing_route::<Value>(client, Method::DELETE, &path, &Value::Null)?;
+            call_erasing_route::<Value>(|| {
+                client.call_once_with_timeout(Method::DELETE, &path, &Value::Null, None)
+            })?;
             output.print_result(&json!({"name": name}), format_args!("purged {name}"))
         }
         RepositoryCommand::Gc { repository, retention: None } => {
@@ -182,16 +183,11 @@ fn show_repository(client: &Client, output: Output, name: &RepositoryName) -> Re
     )
 }
 
-/// An erasure takes time in proportion to the repository, so it has no timeout.
-fn call_erasing_route<T: DeserializeOwned>(
-    client: &Client,
-    method: Method,
-    path: &str,
-    body: &Value,
-) -> Result<T> {
+/// An erasure takes time in proportion to the repository, so `call_route` has no timeout.
+fn call_erasing_route<T>(call_route: impl FnOnce() -> Result<T>) -> Result<T> {
     let spinner = ProgressBar::new_spinner().with_message("erasing on every node");
     spinner.enable_steady_tick(TICK_INTERVAL);
-    let result = client.call_api_with_timeout(method, path, body, None);
+    let result = call_route();
     spinner.finish_and_clear();
     result
 }
@@ -214,8 +210,9 @@ fn round_up_to_seconds(retention: Duration) -> u64 {
 
 fn erase_garbage(client: &Client, output: Output, name: &RepositoryName, retention: Duration) -> Result<()> {
     let request = json!({"retention_seconds": round_up_to_seconds(retention), "erase": true});
-    let Erasure { replicas } =
-        call_erasing_route(client, Method::POST, &format!("repos/{name}/gc"), &request)?;
+    let Erasure { replicas } = call_erasing_route(|| {
+        client.call_api_with_timeout(Method::POST, &format!("repos/{name}/gc"), &request, None)
+    })?;
     let rows = replicas.iter().map(|row| [row.node.clone(), row.removed_object_count.to_string()]);
     output.print_result(&json!({"collections": replicas}), format_table(["NODE", "REMOVED OBJECTS"], rows))
 }
