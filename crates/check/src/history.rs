@@ -81,6 +81,11 @@ pub enum Request {
         old_oid: Option<String>,
         key: String,
     },
+    /// One of several attempts of a write with the header `Idempotency-Key`.
+    Keyed {
+        key: String,
+        request: Box<Request>,
+    },
     /// Fetches the closure of `oid`, which was a value of `ref_name`.
     Fetch {
         ref_name: String,

@@ -13,6 +13,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_BODY_SIZE: u64 = 1 << 30;
 const MAX_MESSAGE_LENGTH: usize = 600;
 
+#[derive(Clone)]
 pub struct HttpRequest<'a> {
     pub method: &'a str,
     pub path: String,
@@ -70,6 +71,10 @@ pub fn send_request(
         }
         429 | 503 => Err(Response::Refused(message())),
         400..500 => Err(classify_rejection(message())),
+        // The history records each attempt of a request with an `Idempotency-Key` separately.
+        504 if response.headers().get("Refquorum-Attempt").is_some_and(|value| value == "refused") => {
+            Err(Response::Refused(message()))
+        }
         504 if request.method != "GET" => Err(Response::Unknown(message())),
         _ => Err(Response::Invalid(message())),
     }

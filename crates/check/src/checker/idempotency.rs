@@ -11,18 +11,52 @@ use crate::workload::create_transaction;
 pub fn check_attempts(operations: &[&Operation], violations: &mut Vec<Violation>) -> Vec<Operation> {
     let mut attempts_by_key: BTreeMap<&str, Vec<&Operation>> = BTreeMap::new();
     for operation in operations {
-        if let Request::CreateCommit { key, .. } = &operation.request {
+        if let Request::CreateCommit { key, .. } | Request::Keyed { key, .. } = &operation.request {
             attempts_by_key.entry(key).or_default().push(operation);
         }
     }
     let mut writes = Vec::new();
     for attempts in attempts_by_key.values() {
+        if let Request::Keyed { request, .. } = &attempts[0].request {
+            writes.extend(reduce_attempts(request, attempts, violations));
+            continue;
+        }
         match check_key(attempts, violations) {
             Some(write) => writes.push(write),
             None => writes.extend(attempts.iter().copied().filter_map(convert_rejection)),
         }
     }
     writes
+}
+
+/// Returns the rejections of `request`, and at most one write. Another client can cause a rejection before the effect.
+fn reduce_attempts(
+    request: &Request,
+    attempts: &[&Operation],
+    violations: &mut Vec<Violation>,
+) -> Vec<Operation> {
+    let select_attempts = |is_selected: fn(&Response) -> bool| {
+        attempts.iter().copied().filter(move |attempt| is_selected(&attempt.response))
+    };
+    let convert_attempt =
+        |attempt: &Operation, start| Operation { start, request: request.clone(), ..attempt.clone() };
+    let first_success = select_attempts(Response::is_success).min_by_key(|attempt| attempt.end);
+    let first_writer = select_attempts(|response| response.is_success() || response.is_indefinite())
+        .min_by_key(|attempt| attempt.start);
+    let mut operations = Vec::from_iter(
+        first_writer.map(|writer| convert_attempt(first_success.unwrap_or(writer), writer.start)),
+    );
+    for rejection in select_attempts(|response| matches!(response, Response::Rejected(..))) {
+        if first_success.is_some_and(|success| success.end < rejection.start) {
+            violations.push(Violation::from_operation(
+                Guarantee::Idempotency,
+                "an attempt with this key committed",
+                rejection,
+            ));
+        }
+        operations.push(convert_attempt(rejection, rejection.start));
+    }
+    operations
 }
 
 /// Every request is valid and its parent is `old_oid`, so only another value of the ref justifies a rejection.

@@ -126,6 +126,7 @@ pub fn check_history(records: &[Record]) -> Vec<Violation> {
     let mut catalog_sets: BTreeMap<&str, Vec<&Operation>> = BTreeMap::new();
     for operation in operations {
         match get_catalog_set(&operation.repository) {
+            _ if matches!(operation.request, Request::Keyed { .. }) => {}
             Some(set_name) => catalog_sets.entry(set_name).or_default().push(operation),
             None => repositories.entry(&operation.repository).or_default().push(operation),
         }
@@ -145,7 +146,10 @@ pub fn check_history(records: &[Record]) -> Vec<Violation> {
         }
     }
     for write in &keyed_writes {
-        repositories.entry(&write.repository).or_default().push(write);
+        match get_catalog_set(&write.repository) {
+            Some(set_name) => catalog_sets.entry(set_name).or_default().push(write),
+            None => repositories.entry(&write.repository).or_default().push(write),
+        }
     }
     for operations in repositories.into_values() {
         let history = RepositoryHistory::new(operations);

@@ -1,6 +1,7 @@
 //! The operations of the history, on each route that carries them.
 
 mod catalog;
+mod idempotency;
 mod ref_history;
 mod tokens;
 
@@ -31,6 +32,8 @@ pub struct Remote<'a> {
     pub node: &'a NodeDescription,
     pub repository: &'a str,
     pub token: &'a str,
+    /// The header `Idempotency-Key` of the JSON writes.
+    pub idempotency_key: Option<&'a str>,
 }
 
 #[derive(Deserialize)]
@@ -133,12 +136,6 @@ impl Remote<'_> {
             path: format!("/{}.git/{service}", self.repository),
             headers,
             body,
-        })
-    }
-
-    fn record_write(&self, interface: &str, request: Request, http_request: &HttpRequest<'_>) -> Response {
-        self.record_operation(interface, request, || {
-            self.send_request(http_request).map(|_| Response::Success)
         })
     }
 
@@ -278,8 +275,9 @@ impl Remote<'_> {
     }
 
     pub fn create_commit(&self, ref_name: &str, old_oid: Option<&str>, key: &str) -> Response {
+        let field = self.idempotency_key.is_none().then_some(key);
         let body = json!({
-            "ref": ref_name, "old_oid": old_oid, "idempotency_key": key, "message": "Change",
+            "ref": ref_name, "old_oid": old_oid, "idempotency_key": field, "message": "Change",
             "author": {"name": "refquorum check", "email": "check@example.com"},
             "changes": [{"path": "file", "content": key}],
         });
@@ -290,7 +288,7 @@ impl Remote<'_> {
         };
         self.record_operation("create commit", request, || {
             let request = HttpRequest::from_json("POST", self.get_api_path("/commits"), &body);
-            let (status, body) = send_request(self.agent, &self.node.url, self.token, &request)?;
+            let (status, body) = self.send_write(&request)?;
             Ok(Response::Commit { oid: parse_json::<JsonObject>(&body)?.oid, is_new: status == 201 })
         })
     }

@@ -11,7 +11,7 @@ use super::{ClientKind, Workload, create_transaction};
 use crate::client::Remote;
 use crate::http::create_agent;
 
-const MARKER_REF: &str = "refs/heads/marker";
+pub(super) const MARKER_REF: &str = "refs/heads/marker";
 const SUFFIXES: [&str; 2] = ["a", "b"];
 
 /// Returns the set of names among which `repository` is renamed, if it belongs to the catalog clients.
@@ -25,6 +25,10 @@ pub fn get_catalog_set(repository: &str) -> Option<&str> {
 impl Workload<'_> {
     fn get_catalog_names(&self, set_index: usize) -> [String; 2] {
         SUFFIXES.map(|suffix| format!("{}/catalog-{set_index}-{suffix}", self.owner))
+    }
+
+    pub(super) fn get_current_catalog_names(&self) -> [String; 2] {
+        self.get_catalog_names(self.catalog_set_index.load(Ordering::Relaxed))
     }
 
     pub fn list_catalog_names(&self) -> Vec<String> {

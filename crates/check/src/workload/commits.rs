@@ -8,6 +8,7 @@ use rand::rngs::StdRng;
 use ureq::Agent;
 
 use super::{Workload, create_transaction};
+use crate::client::Remote;
 use crate::final_state::wait_until;
 use crate::history::Response;
 use crate::http::create_agent;
@@ -51,12 +52,11 @@ impl<'a> CommitClient<'a> {
         let remote = workload.create_remote(agent, &node, repository);
         let old_oid = remote.look_up_ref(&ref_name).find_ref_value(&ref_name)?;
         *commit_count += 1;
+        // The other commits have the key in their body.
+        let idempotency_key = (workload.accepts_idempotency_keys && *commit_count % 2 == 0).then_some(&*key);
         let send_attempt = |node| {
-            workload.create_remote(agent, &node, remote.repository).create_commit(
-                &ref_name,
-                old_oid.as_deref(),
-                &key,
-            )
+            Remote { idempotency_key, ..workload.create_remote(agent, &node, remote.repository) }
+                .create_commit(&ref_name, old_oid.as_deref(), &key)
         };
 
         // Only an answer names the commit, so the attempts continue after the clients have been stopped.

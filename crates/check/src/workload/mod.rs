@@ -3,6 +3,7 @@
 mod catalog;
 mod commits;
 mod git;
+mod idempotency;
 mod ref_history;
 mod refs;
 mod revocation;
@@ -25,6 +26,7 @@ use self::catalog::CatalogClient;
 pub use self::catalog::get_catalog_set;
 use self::commits::CommitClient;
 use self::git::{ATOMIC_PAIRS, GitClient};
+use self::idempotency::IdempotencyClient;
 use self::ref_history::HistoryClient;
 pub use self::refs::CONTENDED_REFS;
 use self::refs::RefClient;
@@ -70,6 +72,7 @@ pub struct Workload<'a> {
     pub retained_values: Mutex<BTreeMap<String, Vec<String>>>,
     pub commits: CommitStore,
     skipped_clients: &'a [ClientKind],
+    accepts_idempotency_keys: bool,
     owner: String,
     seed: u64,
     is_stopped: AtomicBool,
@@ -97,7 +100,7 @@ impl<'a> Workload<'a> {
     ) -> Result<Self> {
         ensure!(!cluster.nodes.is_empty(), "the cluster has no nodes");
         let owner = format!("check-{:08x}", rand::random::<u32>());
-        let workload = Self {
+        let mut workload = Self {
             recorder,
             admin_token: cluster.admin_token,
             nodes: RwLock::new(cluster.nodes),
@@ -108,6 +111,7 @@ impl<'a> Workload<'a> {
             retained_values: Mutex::default(),
             commits: CommitStore::default(),
             skipped_clients,
+            accepts_idempotency_keys: false,
             owner,
             seed,
             is_stopped: AtomicBool::new(false),
@@ -121,6 +125,9 @@ impl<'a> Workload<'a> {
             let response = workload.create_remote(&agent, &node, repository).create_repository("main");
             ensure!(response.is_success(), "cannot create {repository} through {}: {response:?}", node.name);
         }
+        let result = workload.create_remote(&agent, &node, "").accepts_idempotency_keys();
+        workload.accepts_idempotency_keys = result
+            .map_err(|response| anyhow!("cannot read cluster_version through {}: {response:?}", node.name))?;
         Ok(workload)
     }
 
@@ -147,7 +154,14 @@ impl<'a> Workload<'a> {
         node: &'b NodeDescription,
         repository: &'b str,
     ) -> Remote<'b> {
-        Remote { agent, recorder: self.recorder, node, repository, token: &self.admin_token }
+        Remote {
+            agent,
+            recorder: self.recorder,
+            node,
+            repository,
+            token: &self.admin_token,
+            idempotency_key: None,
+        }
     }
 
     pub fn create_random(&self, purpose: &str, index: usize) -> StdRng {
@@ -168,6 +182,10 @@ impl<'a> Workload<'a> {
         let git_client_count = if self.has_client(ClientKind::Git) { clients_per_node + 1 } else { 0 };
         let git_clients = (0..git_client_count).map(|index| GitClient::new(self, index, directory));
         let git_clients = git_clients.collect::<Result<Vec<_>>>()?;
+        if self.accepts_idempotency_keys {
+            let mut client = IdempotencyClient::new(self);
+            scope.spawn(move || self.repeat_action(|| client.run_action()));
+        }
         let node_count = self.nodes.read().len();
         let clients = (0..node_count * clients_per_node).map(|index| RefClient::new(self, index));
         for mut client in clients.collect::<Result<Vec<_>>>()? {

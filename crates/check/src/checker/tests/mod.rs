@@ -3,6 +3,7 @@
 mod catalog;
 mod clients;
 mod faults;
+mod idempotency;
 mod refs;
 
 use super::Guarantee::*;
