@@ -16,8 +16,8 @@ use ureq::Agent;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::unversioned::resolver::DefaultResolver;
 
-use crate::connector::ClassifyingConnector;
 pub use crate::connector::is_connect_error;
+use crate::connector::{ClassifyingConnector, ClassifyingResolver};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -45,7 +45,11 @@ pub fn create_agent(ca_file: Option<&Path>) -> Result<Agent> {
         .proxy(None)
         .max_redirects(0)
         .http_status_as_error(false);
-    Ok(Agent::with_parts(config.build(), ClassifyingConnector::default(), DefaultResolver::default()))
+    Ok(Agent::with_parts(
+        config.build(),
+        ClassifyingConnector::default(),
+        ClassifyingResolver(DefaultResolver::default()),
+    ))
 }
 
 /// Creates a configuration with the same trust as [`create_agent`], under which every connection makes a full
