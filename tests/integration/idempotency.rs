@@ -138,11 +138,8 @@ fn rejected_attempt_leaves_no_receipt_and_a_duplicate_is_not_stale() {
 
 #[test]
 fn ref_writes_take_effect_once_through_every_node_and_after_an_eviction() {
-    let mut cluster = TestCluster::start_private(&["--set=group_count=1"]);
     // One of the six nodes has no seat, so it proxies.
-    cluster.add_node("east").unwrap();
-    cluster.reopen_cluster();
-    cluster.wait_until_settled(EAST_1);
+    let cluster = TestCluster::start_private(&["--set=group_count=1", "--sites=east=3,west=2,far=1"]);
     let (admin, names) = (cluster.create_remote(), [BRANCH, "refs/heads/second"]);
     let remote = admin.issue_token(&["refs/heads/*"], 3600);
     let commit = build_file_commit("refs/heads/source", None, "content");
