@@ -9,7 +9,7 @@ use refquorum_types::{GroupId, NodeId, RefName, RepositoryId, RepositoryKey};
 use super::ReplicaHost;
 use crate::NodeContext;
 use crate::repository::catalog::is_deletion_marker;
-use crate::repository::history::HORIZON_NAME;
+use crate::repository::history::{HORIZON_NAME, VERSION_HORIZON_NAME};
 use crate::repository::receipts::RECEIPT_PREFIX;
 
 /// A write takes this multiple of its register's size, for the vote, the register and the history in log and index.
@@ -41,7 +41,7 @@ impl RegisterChange {
         let mut writes_horizon = false;
         writes.fold(Self::default(), |change, (name, value)| {
             // The write that follows the horizon only orders it with the root.
-            writes_horizon |= name.as_str() == HORIZON_NAME;
+            writes_horizon |= matches!(name.as_str(), HORIZON_NAME | VERSION_HORIZON_NAME);
             let kind = match (&repository.key, value) {
                 (RepositoryKey::Git { .. }, Some(Value::Object(_))) => ChangeKind::Growth,
                 (RepositoryKey::Git { .. }, _) if writes_horizon || is_deletion_marker(name, value) => {

@@ -7,6 +7,7 @@ mod declarations;
 mod purges;
 mod recovery;
 mod renames;
+mod retention;
 mod seats;
 
 use std::rc::Rc;
@@ -41,12 +42,21 @@ fn run_sequence(
     group_count: u32,
     run_steps: impl AsyncFnOnce(&Simulation) -> Result<(), Violation> + Copy + 'static,
 ) {
+    run_sequence_with_retention(spare_names, group_count, LONG_RETENTION, run_steps);
+}
+
+fn run_sequence_with_retention(
+    spare_names: &'static [&'static str],
+    group_count: u32,
+    retention: Duration,
+    run_steps: impl AsyncFnOnce(&Simulation) -> Result<(), Violation> + Copy + 'static,
+) {
     let create_scenario = move || {
         let scenario = Scenario::generate_scenario();
         Scenario {
             node_names: [&FOUNDER_NAMES[..], spare_names].concat(),
             group_count,
-            retention: LONG_RETENTION,
+            retention,
             replacement_timeout: Duration::from_hours(1),
             conditions: Conditions {
                 loss_probability: 0.0,

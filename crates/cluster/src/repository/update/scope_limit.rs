@@ -1,14 +1,13 @@
 //! Keeps the refs of one token, and their receipts, from using up `max_refs_size` for all others.
 
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use refquorum_replication::{Command, Registers, UpdateOutcome, compute_max_data_size, estimate_size};
 use refquorum_types::RefName;
 
 use super::large_updates::MAX_SMALL_SIZE;
 use super::{RefError, Update, Writer};
-use crate::repository::receipts::{build_expiry_command, build_register_prefix};
+use crate::repository::receipts::build_register_prefix;
 use crate::{ConfirmedRepository, Error, Result};
 
 /// Tokens for a whole namespace leave `max_refs_size` divided by this to all others. The rest exceeds the size
@@ -42,27 +41,6 @@ fn measure_scope(registers: &Registers, prefixes: &[Arc<str>], max_size: usize) 
         usage.purge_candidate = usage.purge_candidate.max(candidate);
     }
     Some(usage)
-}
-
-/// Returns one small transaction's deletions of expired receipts under `prefixes`.
-fn list_expiry_commands(
-    registers: &Registers,
-    prefixes: &[Arc<str>],
-    now: SystemTime,
-) -> Result<Vec<Command>> {
-    let (mut commands, mut size) = (Vec::new(), 0);
-    for (name, register) in prefixes.iter().flat_map(|prefix| registers.iterate_prefix(prefix)) {
-        if let Some(value) = &register.value
-            && let Some(command) = build_expiry_command(name, value, now)?
-        {
-            size += estimate_size(name, None);
-            if size > MAX_SMALL_SIZE {
-                break;
-            }
-            commands.push(command);
-        }
-    }
-    Ok(commands)
 }
 
 impl Writer {
@@ -100,10 +78,18 @@ impl ConfirmedRepository {
     /// Deletes some of the expired receipts under `prefixes`, and returns whether there were any.
     async fn delete_expired_receipts(&self, prefixes: &[Arc<str>]) -> Result<bool> {
         let (snapshot, prefixes) = (self.take_snapshot()?, prefixes.to_vec());
-        let now = self.repositories.context.get_confirmed_time();
         let registers = snapshot.get_registers().clone();
-        let list_commands = move || list_expiry_commands(&registers, &prefixes, now);
-        let commands = self.repositories.context.run_blocking(list_commands).await?;
+        let list_values = move || {
+            let scope = prefixes.iter().flat_map(|prefix| registers.iterate_prefix(prefix));
+            scope.filter_map(|(name, register)| Some((name.clone(), register.value.clone()?))).collect()
+        };
+        let values = self.repositories.context.run_blocking(list_values).await;
+        let (mut commands, mut size) =
+            (self.repositories.select_expired_receipts(&self.handle.id, values).await?, 0);
+        commands.retain(|command| {
+            size += estimate_size(&command.name, None);
+            size <= MAX_SMALL_SIZE
+        });
         if commands.is_empty() {
             return Ok(false);
         }
