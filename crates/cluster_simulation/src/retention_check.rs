@@ -143,7 +143,12 @@ impl Simulation {
             let update =
                 RefUpdate { name: RefName::from_trusted(KEYED_REF_NAME), old_oid, new_oid: Some(oid) };
             repository
-                .update_ref_once(&Writer::new(Credential::for_node(), None), &update, commit, digest)
+                .update_refs_once(
+                    &Writer::new(Credential::for_node(), None),
+                    std::slice::from_ref(&update),
+                    Some(commit),
+                    digest,
+                )
                 .await
         });
         matches!(result.await, Ok(Ok(None))).then_some(digest)

@@ -75,6 +75,7 @@ impl Service for Repositories {
         router.add_rpc::<catalog::expiry::CheckExpiry>(self);
         router.add_rpc::<catalog::name_check::ListCheckedGroups>(self);
         router.add_rpc::<catalog::nameless::FindCreationNames>(self);
+        router.add_rpc::<catalog::receipts::SweepReceipts>(self);
         router.add_rpc::<catalog::renamed::ScanRenamed>(self);
         router.add_rpc::<clone_tips::RecordCloneTips>(self);
         router.add_rpc::<unshallowed_commits::ExchangeUnshallowed>(self);

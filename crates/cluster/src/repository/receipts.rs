@@ -20,7 +20,7 @@ const MAX_RECEIPTS_PER_REF: usize = 32;
 pub(super) const RECEIPT_RETENTION: Duration = Duration::from_hours(24);
 /// The creation of a register deletes the expired ones among this many others, in round-robin order, which
 /// bounds the number of registers without a background task.
-const SWEPT_REGISTER_COUNT: usize = 8;
+pub(super) const SWEPT_REGISTER_COUNT: usize = 8;
 
 /// Identifies a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,7 +125,7 @@ pub(super) fn build_expiry_command(
 }
 
 /// Iterates once over the live registers of receipts, from the first after `cursor` and with wraparound.
-fn iterate_registers<'a>(
+pub(super) fn iterate_registers<'a>(
     registers: &'a Registers,
     cursor: &'a RefName,
 ) -> impl Iterator<Item = (&'a RefName, &'a Value)> {

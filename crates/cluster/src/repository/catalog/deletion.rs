@@ -31,6 +31,7 @@ impl Repositories {
         name: &RepositoryName,
     ) -> Result<()> {
         let request @ CatalogRequest { credential, .. } = request.into();
+        self.start_receipt_sweep(request, name)?;
         let operation = Box::pin(async {
             for _ in 0..MAX_ATTEMPT_COUNT {
                 let resolution = self.resolve_valid_name(name).await?;
@@ -60,6 +61,7 @@ impl Repositories {
         name: &RepositoryName,
     ) -> Result<RepositorySettings> {
         let request @ CatalogRequest { credential, .. } = request.into();
+        self.start_receipt_sweep(request, name)?;
         let build_absence_error = || Error::DeletedRepositoryNotFound(name.clone());
         let operation = Box::pin(async {
             for _ in 0..MAX_ATTEMPT_COUNT {
@@ -113,6 +115,7 @@ impl Repositories {
         scope: PurgeScope,
     ) -> Result<()> {
         let request @ CatalogRequest { credential, .. } = request.into();
+        self.start_receipt_sweep(request, name)?;
         'attempts: for _ in 0..MAX_ATTEMPT_COUNT {
             let Some(stack) = self.read_checked_names(self.read_stack(name, scope)).await? else { continue };
             let records: Vec<_> = stack.iter().map(|(_, record)| record).collect();

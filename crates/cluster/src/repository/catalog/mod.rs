@@ -201,6 +201,7 @@ impl Repositories {
         settings: RepositorySettings,
     ) -> Result<()> {
         let request @ CatalogRequest { credential, .. } = request.into();
+        self.start_receipt_sweep(request, name)?;
         self.context.check_load()?;
         let key = RepositoryKey::Git {
             object_format: settings.object_format,
@@ -250,6 +251,7 @@ impl Repositories {
         new_name: &RepositoryName,
     ) -> Result<()> {
         let request @ CatalogRequest { credential, .. } = request.into();
+        self.start_receipt_sweep(request, name)?;
         let operation = Box::pin(async {
             for _ in 0..MAX_ATTEMPT_COUNT {
                 let source = self.resolve_valid_name(name).await?.entry;
@@ -319,6 +321,7 @@ impl Repositories {
         edit_settings: impl Fn(&mut MutableSettings),
     ) -> Result<Option<(RepositorySettings, MutableSettings)>> {
         let request @ CatalogRequest { credential, .. } = request.into();
+        self.start_receipt_sweep(request, name)?;
         for _ in 0..MAX_ATTEMPT_COUNT {
             let resolution = self.resolve_valid_name(name).await;
             if let Some(result) = self.find_result(request, name).await? {

@@ -7,13 +7,21 @@
 //! An attempt looks for the receipt after it has read the root that it will swap. It therefore either finds the
 //! receipt of a duplicate, or its swap fails.
 
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use refquorum_replication::UpdateRequest;
 use refquorum_types::encoding::{decode_value, encode_value};
-use refquorum_types::{ObjectFormat, RefName, RepositoryId, RepositoryName};
+use refquorum_types::{NodeId, ObjectFormat, RefName, RepositoryId, RepositoryName};
 use serde::{Deserialize, Serialize};
 
 use super::records::{Root, RootRecord};
 use super::{MutableSettings, RepositorySettings, refuse_if_unknown};
 use crate::replica_host::register::{ReadRegister, SwapRegister};
+use crate::repository::receipts::{SWEPT_REGISTER_COUNT, iterate_registers};
+use crate::rpc::{Rpc, RpcResult, Service};
 use crate::{Credential, Error, Repositories, RequestDigest, Result};
 
 /// The client of a catalog operation.
@@ -69,7 +77,55 @@ impl CatalogResult {
     }
 }
 
+/// Deletes the expired ones among the receipts of a name that follow `digest`, which are a random sample.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SweepReceipts {
+    catalog_id: RepositoryId,
+    digest: RequestDigest,
+}
+
+impl Rpc for SweepReceipts {
+    const PATH: &'static str = "/sweep-receipts";
+    type Service = Repositories;
+    type Response = ();
+
+    async fn execute(self, repositories: &Arc<Repositories>, _caller: NodeId) -> RpcResult<()> {
+        let handle = repositories.replicas.open_voting_replica(&self.catalog_id).await?;
+        let (registers, cursor) = (handle.get_registers(), self.digest.build_register_name());
+        let sample = iterate_registers(&registers, &cursor)
+            .take(SWEPT_REGISTER_COUNT)
+            .map(|(name, value)| (name.clone(), value.clone()))
+            .collect();
+        let commands = repositories.select_expired_receipts(&self.catalog_id, sample).await?;
+        if !commands.is_empty() {
+            repositories
+                .replicas
+                .update_registers(&handle, UpdateRequest { commands, ..UpdateRequest::default() })
+                .await;
+        }
+        Ok(())
+    }
+}
+
 impl Repositories {
+    /// Bounds the receipts of `name`, to which `request` may add one. The next request makes up for a failure.
+    pub(super) fn start_receipt_sweep(
+        self: &Arc<Self>,
+        request: CatalogRequest,
+        name: &RepositoryName,
+    ) -> Result<()> {
+        let Some(digest) = request.digest else { return Ok(()) };
+        let (repositories, catalog_id) = (self.clone(), self.get_catalog_id(name)?);
+        if let Some(node) = self.context.list_coordinators(catalog_id.group).next() {
+            self.context.spawn_task(async move {
+                if let Err(error) = repositories.call_node(node, SweepReceipts { catalog_id, digest }).await {
+                    tracing::debug!(%error, "cannot delete the expired receipts of a name");
+                }
+            });
+        }
+        Ok(())
+    }
+
     /// Returns the creation of the register for the receipt in `record`, if it has one.
     pub(super) fn build_receipt_swap(&self, record: &RootRecord) -> Result<Option<SwapRegister>> {
         let Some(PendingReceipt { name, digest }) = &record.receipt else { return Ok(None) };
