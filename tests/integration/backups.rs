@@ -763,7 +763,8 @@ fn intercept_settings_change(cluster: &TestCluster, directory: &Path, patch_inde
         let mut body = vec![0; head.lines().find_map(parse_length).unwrap_or(0)];
         input.read_exact(&mut body).unwrap();
         if head.starts_with("PATCH") && patch_indexes.next() == Some(patch_index) {
-            drop(input);
+            // The restore repeats the request, so the proxy also stops listening.
+            drop((listener, input));
             assert!(!process.join().unwrap().status.success());
             return serde_json::from_slice(&body).unwrap();
         }

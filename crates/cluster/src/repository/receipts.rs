@@ -345,7 +345,7 @@ mod tests {
 
     /// Returns the creation of a register of about `size` bytes.
     fn build_creation(name: RefName, size: usize, time: SystemTime) -> Command {
-        let oid = ObjectFormat::Sha1.to_hash_kind().null();
+        let oid = hash_object(ObjectFormat::Sha1, ObjectKind::Commit, b"").unwrap();
         let receipt = Receipt { digest: RequestDigest([0; 16]), oid, tree: oid, time, max_parent_time: None };
         let receipts = vec![receipt; size.div_ceil(encode_value(&receipt).len())];
         Command { name, expected: None, new: Some(Value::Data(encode_value(&receipts).into())) }

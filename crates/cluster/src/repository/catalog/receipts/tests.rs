@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::Repository;
+use crate::repository::catalog::CatalogEntry;
 use crate::repository::receipts::RECEIPT_RETENTION;
 use crate::retention::tests::set_row_ages;
 use crate::test_node::TestNode;
@@ -55,7 +56,8 @@ async fn set_repository_ages(replicas: &[Repository], catalog_id: &RepositoryId)
     let mut catalog_replicas = Vec::new();
     for replica in replicas {
         let handle = replica.repositories.replicas.open_replica(catalog_id).await.unwrap();
-        catalog_replicas.push(Repository { handle, ..replica.clone() });
+        let entry = Arc::new(CatalogEntry { repository: catalog_id.clone(), ..(*replica.entry).clone() });
+        catalog_replicas.push(Repository { handle, entry, ..replica.clone() });
     }
     set_row_ages(&catalog_replicas, RECEIPT_RETENTION).await;
 }
