@@ -14,6 +14,7 @@ mod receipt_expiry;
 pub(crate) mod receipts;
 mod signed_requests;
 mod snapshot;
+mod transfer;
 mod unshallowed_commits;
 mod update;
 
