@@ -10,6 +10,9 @@ mod directory;
 mod engine;
 mod erasure;
 mod error;
+mod format_marker;
+#[cfg(test)]
+mod golden_tests;
 mod health;
 mod index;
 mod log;

@@ -32,6 +32,8 @@ pub struct ClusterStatus {
     pub lineage: Vec<String>,
     pub map_version: u64,
     pub cluster_version: ClusterVersion,
+    /// Exceeds `cluster_version` while an upgrade waits for confirmations.
+    pub prepared_version: ClusterVersion,
     pub group_count: usize,
     /// Whether no seat has to move, no declaration is pending, and every node that holds a seat votes in all of them
     /// under this map and has checked their names.
@@ -80,6 +82,9 @@ pub struct NodeReport {
     pub copied_bytes: u64,
     pub stored_bytes: u64,
     pub available_bytes: u64,
+    /// The release of the binary, or `None` before 0.7.0.
+    #[serde(with = "refquorum_types::added_field")]
+    pub version: Option<String>,
 }
 
 #[derive(Debug, Serialize)]
@@ -115,6 +120,7 @@ impl Rpc for DescribeNode {
             copied_bytes: driver.context.counters.copied_bytes.get(),
             stored_bytes: storage.log_bytes + storage.index_bytes + storage.data_bytes,
             available_bytes: context.storage.get_disk_space().available_bytes,
+            version: Some(env!("CARGO_PKG_VERSION").into()),
         })
     }
 }
@@ -155,6 +161,7 @@ impl MembershipDriver {
             lineage: map.lineage.iter().map(|generation| format!("{generation:016x}")).collect(),
             map_version: map.version,
             cluster_version: map.cluster_version,
+            prepared_version: map.prepared_version,
             group_count: map.groups.len(),
             is_settled: nodes.iter().all(is_node_settled)
                 && view.state.declarations.is_empty()

@@ -44,6 +44,7 @@ use crate::route::Route;
         cluster::activate_node,
         cluster::remove_node,
         cluster::recover_groups,
+        cluster::upgrade_cluster,
         divergences::list_divergences,
         divergences::resolve_divergence,
         cluster::create_dedication,

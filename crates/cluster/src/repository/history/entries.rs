@@ -74,6 +74,9 @@ struct StoredEntry {
     recovery_epoch: Option<Epoch>,
 }
 
+#[cfg(test)]
+refquorum_golden::register_type!("history-entry", StoredEntry);
+
 impl HistoryEntry {
     pub fn new(version: u64, oid: Option<ObjectId>, cause: ReplacementCause, time: SystemTime) -> Self {
         let (accept_time, new_oid, voted_oid) = match cause {
