@@ -9,6 +9,7 @@ mod recovery;
 mod renames;
 mod retention;
 mod seats;
+mod tokens;
 pub mod upgrade;
 
 use std::rc::Rc;

@@ -162,7 +162,7 @@ pub(crate) async fn create_commit(call: &Call<'_>, repository: &Repository) -> R
         Err(error) => match digest.map(|digest| repository.find_local_receipt(&name, digest)).transpose()? {
             Some(Some(receipt)) => {
                 repository.read_refs([]).await?;
-                call.check_token()?;
+                call.confirm_expiry().await?;
                 (StatusCode::OK, receipt.oid, receipt.tree)
             }
             _ => return Err(error),
@@ -192,7 +192,7 @@ async fn apply_request(
                 let error = explain_missing_parent(repository, name, old_oid, oid).await?;
                 let Some(digest) = digest else { return Err(error) };
                 let receipt = repository.find_any_receipt(name, digest).await?.ok_or(error)?;
-                return call.check_token().map(|()| (StatusCode::OK, receipt.oid, receipt.tree));
+                return call.confirm_expiry().await.map(|()| (StatusCode::OK, receipt.oid, receipt.tree));
             }
         },
         None => None,
