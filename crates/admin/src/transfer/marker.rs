@@ -50,7 +50,7 @@ impl<'a> TransferMarker<'a> {
             "object_format": self.settings.object_format,
             "transfer_state": state,
         });
-        match self.client.call_api::<Value>(Method::PUT, &format!("repos/{}", self.name), &request) {
+        match self.client.call_api_once::<Value>(Method::PUT, &format!("repos/{}", self.name), &request) {
             Err(error) if version_6::is_transfer_state_rejected(&error) => {
                 version_6::create_marked_repository(self)
             }

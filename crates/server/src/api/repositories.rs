@@ -107,7 +107,12 @@ pub(crate) async fn create_repository(call: &Call<'_>, name: &str) -> Result<Res
     call.server
         .cluster
         .repositories
-        .create_repository_in_state(call.build_catalog_request().await?, &name, settings, request.transfer_state)
+        .create_repository_in_state(
+            call.build_catalog_request().await?,
+            &name,
+            settings,
+            request.transfer_state,
+        )
         .await?;
     Ok(build_json_response(StatusCode::CREATED, &summary))
 }

@@ -61,6 +61,9 @@ pub(super) struct CatalogResult {
     pub repository: RepositoryId,
 }
 
+#[cfg(test)]
+refquorum_golden::register_type!("catalog-result", CatalogResult);
+
 impl CatalogResult {
     pub fn from_record(RootRecord { entry, settings, .. }: &RootRecord) -> Self {
         Self {

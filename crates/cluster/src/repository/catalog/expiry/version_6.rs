@@ -22,6 +22,9 @@ struct LocalDeletion {
     applied_at: SystemTime,
 }
 
+#[cfg(test)]
+refquorum_golden::register_type!("local-deletion", LocalDeletion);
+
 fn read_local_deletion(storage: &Storage, repository: &RepositoryId) -> io::Result<Option<LocalDeletion>> {
     storage.get_state(repository, DELETION_DATE_KEY)?.map(|bytes| decode_value(&bytes)).transpose()
 }
