@@ -156,7 +156,7 @@ pub(crate) async fn create_commit(call: &Call<'_>, repository: &Repository) -> R
             let Some(digest) = digest else { return Err(error) };
             repository.read_refs([Selector::Name(name.clone())]).await?;
             let receipt = repository.find_any_receipt(&name, digest).await?.ok_or(error)?;
-            call.check_token().map(|()| (StatusCode::OK, receipt.oid, receipt.tree))?
+            call.confirm_expiry().await.map(|()| (StatusCode::OK, receipt.oid, receipt.tree))?
         }
         // After the first attempt, the ref may have moved and the parent may have been collected.
         Err(error) => match digest.map(|digest| repository.find_local_receipt(&name, digest)).transpose()? {

@@ -182,7 +182,7 @@ pub(super) async fn apply_transaction_once(
 ) -> Result<Option<Receipt>> {
     match repository.update_refs_once(&call.build_writer(), updates, commit, digest).await? {
         Ok(None) => Ok(None),
-        Ok(receipt) => call.check_token().map(|()| receipt),
+        Ok(receipt) => call.confirm_expiry().await.map(|()| receipt),
         Err((index, error)) => Err(Error::from_ref_error(&updates[index].name, &error)),
     }
 }
