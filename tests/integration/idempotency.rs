@@ -257,9 +257,9 @@ fn relay_request(client: &TcpStream, address: &str, is_lost: impl FnOnce(&str) -
     if is_lost(&head) { Ok(()) } else { reader.into_inner().write_all(&response) }
 }
 
-#[test]
-fn commands_repeat_a_write_whose_response_is_lost() {
-    let (cluster, listener) = (TestCluster::get_shared(), TcpListener::bind("127.0.0.1:0").unwrap());
+/// Starts a relay that drops the first response to each write. Returns its URL, and one message per dropped response.
+fn start_lossy_relay(cluster: &TestCluster) -> (String, mpsc::Receiver<()>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let (address, (sender, lost_requests)) =
         (cluster.get_node(EAST_1).url.replace("http://", ""), mpsc::channel());
@@ -272,6 +272,24 @@ fn commands_repeat_a_write_whose_response_is_lost() {
             relay_request(&client.unwrap(), &address, is_lost).unwrap();
         }
     });
+    (url, lost_requests)
+}
+
+#[test]
+fn command_reports_a_rejection_after_an_unknown_outcome_as_unknown() {
+    let cluster = TestCluster::get_shared();
+    let (url, lost_requests) = start_lossy_relay(&cluster);
+    let mut command = create_command(&["repo", "--url", &url, "delete", "idempotency/missing"]);
+    let output = expect_failure(command.env("REFQUORUM_TOKEN", cluster.sign_admin_token()));
+    assert_eq!(lost_requests.try_iter().count(), 1);
+    assert_contains(&output, "outcome_unknown");
+    assert_contains(&output, "repository_not_found");
+}
+
+#[test]
+fn commands_repeat_a_write_whose_response_is_lost() {
+    let cluster = TestCluster::get_shared();
+    let (url, lost_requests) = start_lossy_relay(&cluster);
     let name = format!("idempotency/{:x}", rand::random::<u64>());
     for line in [
         "create NAME",

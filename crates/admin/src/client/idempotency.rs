@@ -71,9 +71,10 @@ impl Client {
                 }
             })
         });
-        // The refusal of a later attempt does not decide an earlier one.
-        result.map_err(|error| match unknown_outcome.filter(|_| is_retryable(&error)) {
+        // Neither the refusal nor the rejection of a later attempt decides an earlier one, which may be delayed.
+        result.map_err(|error| match unknown_outcome {
             Some(message) if !error.downcast_ref().is_some_and(RequestError::may_have_effect) => {
+                let message = format!("{message}; a repetition had no effect: {error}");
                 RequestError::Status { status: 504, code: "outcome_unknown".into(), message }.into()
             }
             _ => error,
