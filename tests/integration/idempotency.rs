@@ -244,6 +244,23 @@ fn signed_declaration_takes_effect_once() {
     }
 }
 
+#[test]
+fn stalled_disk_of_another_node_blocks_no_declaration() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let node = PreloadedNode::replace_process(&cluster, WEST_2);
+    cluster.kill_nodes(&[FAR_1]);
+    node.set_disk_state(DiskState::BlockedSyncs);
+    let path = format!("/api/v1/cluster/nodes/{FAR_1}/declare-lost");
+    let keys = TokenKeys::load_file(&cluster.get_token_key_file()).unwrap();
+    let authorization = format!("Bearer {}", cluster.sign_admin_token());
+    wait_until("the declaration succeeds", || {
+        let headers =
+            [("Authorization", &*authorization), (SIGNATURE_HEADER, &keys.sign_request(&path, &[]))];
+        cluster.send_request(EAST_1, "POST", &path, &headers, &[]).unwrap().status == 200
+    });
+    wait_until("the node is dead", || cluster.read_node_status(EAST_1, FAR_1)["state"] == "dead");
+}
+
 /// Relays one request to `address`, and drops the response if `is_lost` holds for the request's head.
 fn relay_request(client: &TcpStream, address: &str, is_lost: impl FnOnce(&str) -> bool) -> io::Result<()> {
     let mut reader = BufReader::new(client);

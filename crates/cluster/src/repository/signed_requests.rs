@@ -2,15 +2,15 @@
 //!
 //! Such a request must work without a majority of voters, so no register can hold its receipt. Every reachable node
 //! stores it instead, before the execution. A declaration needs three members of group 0, and a recovery every node
-//! that it does not discard, so two executions would have a node in common. Only an operator's repairs leave
-//! receipts, so they are never deleted.
+//! that it does not discard, so two executions would have a node in common. Three members of group 0 therefore
+//! suffice if another node fails to store it. Only an operator's repairs leave receipts, so they are never deleted.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use refquorum_types::{ClusterVersion, NodeId};
+use refquorum_types::{ClusterVersion, NodeId, QUORUM_SIZE, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{decode_value, encode_value};
@@ -90,6 +90,12 @@ impl Repositories {
         let responses = swap_receipts(None, Some(SignedReceipt::Started(attempt_id))).await;
         let receipts = responses.iter().flatten().flatten();
         let earlier = receipts.max_by_key(|receipt| matches!(receipt, SignedReceipt::Finished(_))).cloned();
+        let members = map.list_members(RepositoryId::SYSTEM.group);
+        let holders = nodes
+            .iter()
+            .zip(&responses)
+            .filter(|(node, response)| response.is_ok() && members.contains(node));
+        let is_stored = holders.count() >= QUORUM_SIZE || responses.iter().all(Result::is_ok);
         let result = match earlier {
             Some(SignedReceipt::Finished(body)) => Ok(body),
             Some(SignedReceipt::Started(_)) => {
@@ -97,7 +103,7 @@ impl Repositories {
                     "an earlier request with this signature has no result; see `refquorum cluster status`";
                 Err(Error::OutcomeUnknown(message.into()).into())
             }
-            None if responses.iter().any(Result::is_err) => Err(Error::NoQuorum(
+            None if !is_stored => Err(Error::NoQuorum(
                 "a reachable node did not store the receipt of the signed request".into(),
             )
             .into()),
