@@ -173,6 +173,27 @@ fn ref_writes_take_effect_once_through_every_node_and_after_an_eviction() {
 }
 
 #[test]
+fn duplicate_with_only_the_body_field_is_not_refused() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let (remote, mut commit) = (cluster.create_remote(), build_file_commit(MAIN, None, "content"));
+    commit["idempotency_key"] = "key".into();
+    remote.create_commit(EAST_1, &commit);
+    let node = PreloadedNode::replace_process(&cluster, WEST_1);
+    cluster.partition_nodes(&[WEST_1]).unwrap();
+    // With the second offset, the token's expiry is undecided, which is refused before the body is read.
+    for offset_seconds in [0, 400 * 86_400] {
+        node.set_clock_offset(offset_seconds);
+        commit["idempotency_key"] = "key".into();
+        let response = remote.call_api(WEST_1, "POST", "/commits", &commit).expect_status(504);
+        assert_eq!(response.headers["Refquorum-Attempt"], "refused");
+        assert_eq!(response.headers["Retry-After"], "1");
+        assert_contains(&response.text, "no quorum");
+        commit["idempotency_key"] = Value::Null;
+        remote.call_api(WEST_1, "POST", "/commits", &commit).expect_status(503);
+    }
+}
+
+#[test]
 fn key_joins_the_trailer_block_that_git_finds() {
     let lines = [
         "",

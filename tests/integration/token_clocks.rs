@@ -35,7 +35,8 @@ fn two_of_four_clocks_neither_accept_an_expired_token_nor_prolong_a_new_one() {
     nodes.iter().for_each(|node| node.set_clock_offset(-OFFSET_SECONDS));
     agent.send_get(EAST_1, "").expect_status(503);
     agent.update_refs(EAST_1, &[("refs/heads/late", None, Some(&oid))]).expect_status(503);
-    agent.call_api(EAST_1, "POST", "/commits", &keyed_commit).expect_status(503);
+    let response = agent.call_api(EAST_1, "POST", "/commits", &keyed_commit).expect_status(504);
+    assert_eq!(response.headers["Refquorum-Attempt"], "refused");
     assert_contains(&agent.start_upload(EAST_1, &build_push(&oid)).finish_upload(), "too few clocks");
     assert_eq!(remote.list_refs(EAST_1).len(), 1);
 }

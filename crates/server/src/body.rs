@@ -34,6 +34,8 @@ pub(crate) struct RequestBody {
     awaits_continue: bool,
     is_finished: bool,
     has_failed: bool,
+    /// The decompressed body of a write that accepts an idempotency key, once it has been read.
+    pub content: Option<Bytes>,
 }
 
 struct Decoder {
@@ -53,6 +55,7 @@ impl RequestBody {
             awaits_continue,
             is_finished,
             has_failed: false,
+            content: None,
         }
     }
 

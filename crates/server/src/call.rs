@@ -159,18 +159,25 @@ impl Call<'_> {
 
     /// An empty body counts as `{}`.
     pub async fn parse_json<T: DeserializeOwned + Send + 'static>(&self) -> Result<T> {
-        let body = self.body.clone();
-        let parse_body = move || {
-            let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body).trim_ascii_end();
-            // Serde would assign the elements of an array to the fields of a struct.
-            if json.trim_ascii_start().starts_with(b"[") {
-                return Err(Error::from_invalid("invalid JSON body: expected an object, not an array"));
-            }
-            serde_json::from_slice(if json.is_empty() { b"{}" } else { json }).map_err(|error| {
-                let message = redact_tokens(&format!("invalid JSON body: {error}"));
-                if error.is_data() { Error::from_invalid(message) } else { Error::from_malformed(message) }
-            })
-        };
-        self.server.blocking_tasks.run_sized_task(self.body.len(), parse_body).await
+        parse_json_body(self.server, self.body.clone()).await
     }
+}
+
+pub(crate) async fn parse_json_body<T: DeserializeOwned + Send + 'static>(
+    server: &Server,
+    body: Bytes,
+) -> Result<T> {
+    let size = body.len();
+    let parse_body = move || {
+        let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body).trim_ascii_end();
+        // Serde would assign the elements of an array to the fields of a struct.
+        if json.trim_ascii_start().starts_with(b"[") {
+            return Err(Error::from_invalid("invalid JSON body: expected an object, not an array"));
+        }
+        serde_json::from_slice(if json.is_empty() { b"{}" } else { json }).map_err(|error| {
+            let message = redact_tokens(&format!("invalid JSON body: {error}"));
+            if error.is_data() { Error::from_invalid(message) } else { Error::from_malformed(message) }
+        })
+    };
+    server.blocking_tasks.run_sized_task(size, parse_body).await
 }

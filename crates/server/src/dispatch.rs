@@ -66,9 +66,13 @@ pub(crate) async fn handle_request(
     };
     let mut response = result.unwrap_or_else(|error| {
         error.log_error(request_id.as_str());
-        let response = known_route.and_then(|route| convert_refusal(route, &head, &error));
-        response.unwrap_or_else(|| build_error_response(&error, head.uri.path().starts_with(API_PREFIX)))
+        build_error_response(&error, head.uri.path().starts_with(API_PREFIX))
     });
+    if let (StatusCode::SERVICE_UNAVAILABLE, Origin::Client(_), Some(route)) =
+        (response.status(), origin, known_route)
+    {
+        response = Box::pin(convert_refusal(server, route, &head, &mut body, response)).await;
+    }
     if !body.is_finished() && !Box::pin(body.discard_rest(DISCARD_TIMEOUT)).await {
         disable_keep_alive(&mut response);
     }
@@ -139,6 +143,7 @@ async fn serve_route(
         }
         (result, _) => result?,
     };
+    body.content = route.accepts_idempotency_key().then(|| call.body.clone());
     if spec.body == BodyUse::Empty && !call.body.is_empty() {
         Box::pin(call.check_empty_body()).await?;
     }

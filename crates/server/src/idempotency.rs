@@ -1,21 +1,30 @@
 //! Identifies repeated requests, by the header `Idempotency-Key` or by their signature.
 
+use std::time::Duration;
+
+use http::header::RETRY_AFTER;
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, StatusCode};
 use http_body_util::BodyExt;
 use refquorum_cluster::{CatalogRequest, Error as ClusterError, Repository, RequestDigest};
 use refquorum_config::SIGNATURE_HEADER;
 use refquorum_types::ClusterVersion;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
 
-use crate::call::Call;
+use crate::body::RequestBody;
+use crate::call::{Call, parse_json_body};
 use crate::error::{Error, Result};
 use crate::response::{JSON_TYPE, Response, build_error_response, build_ok_response};
 use crate::route::{AdminRoute, RepositoryRoute, Route};
+use crate::state::Server;
 
 pub(crate) const IDEMPOTENCY_KEY_HEADER: HeaderName = HeaderName::from_static("idempotency-key");
 /// Has the value `refused` in a 504 whose own attempt had no effect.
 const ATTEMPT_HEADER: HeaderName = HeaderName::from_static("refquorum-attempt");
 const MAX_KEY_LENGTH: usize = 128;
+/// Bounds the wait for the body of a commit that was refused before its first read.
+const REFUSED_BODY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) fn check_key(field: &str, key: &[u8]) -> Result<()> {
     match (1..=MAX_KEY_LENGTH).contains(&key.len()) && key.iter().all(u8::is_ascii_graphic) {
@@ -44,17 +53,50 @@ impl Route<'_> {
     }
 }
 
-/// Reports the refusal of a request with a key as an unknown outcome. A refusal promises that the request never takes
-/// effect, but an earlier attempt may have committed, or may be waiting on another node.
-pub(crate) fn convert_refusal(route: Route<'_>, head: &Parts, error: &Error) -> Option<Response> {
-    let has_key = route.accepts_idempotency_key() && head.headers.contains_key(IDEMPOTENCY_KEY_HEADER);
-    (has_key && error.classify_error().0 == StatusCode::SERVICE_UNAVAILABLE).then(|| {
-        let message = format!("{error}; only another attempt with this Idempotency-Key can have an effect");
-        let mut response =
-            build_error_response(&Error::new(StatusCode::GATEWAY_TIMEOUT, "outcome_unknown", message), true);
-        response.headers_mut().insert(ATTEMPT_HEADER, HeaderValue::from_static("refused"));
-        response
-    })
+/// Returns whether the body of a commit has the field `idempotency_key`, or `None` if it cannot be read or parsed.
+async fn has_key_field(server: &Server, head: &Parts, body: &mut RequestBody) -> Option<bool> {
+    #[derive(Deserialize)]
+    struct KeyField {
+        idempotency_key: Option<IgnoredAny>,
+    }
+    let content = match body.content.take() {
+        Some(content) => content,
+        None => {
+            body.select_encoding(&head.headers).ok()?;
+            let read =
+                body.read_to_end(&server.budgets.request_memory, server.get_limits().max_request_size, 0);
+            tokio::time::timeout(REFUSED_BODY_TIMEOUT, read).await.ok()?.ok()?
+        }
+    };
+    Some(parse_json_body::<KeyField>(server, content).await.ok()?.idempotency_key.is_some())
+}
+
+/// Reports the `refusal` of a request with a key as an unknown outcome. A refusal promises that the request never takes
+/// effect, but an earlier attempt may have committed, or may be waiting on another node. `refusal` may be a peer's.
+pub(crate) async fn convert_refusal(
+    server: &Server,
+    route: Route<'_>,
+    head: &Parts,
+    body: &mut RequestBody,
+    refusal: Response,
+) -> Response {
+    let has_key = (route.accepts_idempotency_key() && head.headers.contains_key(IDEMPOTENCY_KEY_HEADER))
+        || (matches!(route, Route::Repository(_, RepositoryRoute::CreateCommit))
+            && has_key_field(server, head, body).await == Some(true));
+    if !has_key {
+        return refusal;
+    }
+    let retry_delay = refusal.headers().get(RETRY_AFTER).cloned();
+    let content = refusal.into_body().collect().await.unwrap_or_default().to_bytes();
+    let json: serde_json::Value = serde_json::from_slice(&content).unwrap_or_default();
+    let cause =
+        json["error"]["message"].as_str().map_or_else(|| String::from_utf8_lossy(&content), Into::into);
+    let message = format!("{cause}; only another attempt with this idempotency key can have an effect");
+    let mut response =
+        build_error_response(&Error::new(StatusCode::GATEWAY_TIMEOUT, "outcome_unknown", message), true);
+    response.headers_mut().insert(ATTEMPT_HEADER, HeaderValue::from_static("refused"));
+    response.headers_mut().extend(retry_delay.map(|delay| (RETRY_AFTER, delay)));
+    response
 }
 
 impl Call<'_> {
