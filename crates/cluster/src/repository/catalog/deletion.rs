@@ -123,6 +123,8 @@ impl Repositories {
                 return self.complete_purge(credential, name, result.repository).await;
             }
             if stack.is_empty() {
+                let live = self.resolve_name(name).await?.filter(|resolution| resolution.is_valid());
+                self.collector.check_bundles_of_name(name, live.map(|live| live.entry.repository)).await?;
                 return Err(Error::RepositoryNotFound(name.clone()));
             }
             let mut purged = Vec::new();
