@@ -55,6 +55,9 @@ struct FirstReleaseEntry {
     observed_at: RunningTime,
 }
 
+#[cfg(test)]
+refquorum_golden::register_type!("first-release-history-entry", FirstReleaseEntry);
+
 /// The value of a key with [`KEY_SUFFIX`].
 #[derive(Serialize, Deserialize)]
 struct StoredEntry {
