@@ -10,6 +10,9 @@ that name (B4), and libcurl repeats requests by itself (B149). The costs below a
 The receipt joins the [register of the first ref](idempotency.md), which duplicates share. A transaction has no parent time,
 so once that register is full, each keyed transaction asks a majority's archives in one more round trip.
 
+The receipt stays with the repository, so a duplicate with an admin token is executed again in a later repository of that name.
+A receipt beside the name would need a transaction across two groups for every keyed write.
+
 ## Catalog operations
 
 A receipt must be found by the requested name. The operation takes effect in a root, which is in another group after a rename.
@@ -34,12 +37,19 @@ repeats, so a delayed duplicate would create the repository again after a purge.
 
 No node can exclude that the first attempt waits in a paused node, and a node without a majority cannot look for its receipt.
 Every refusal of a request with the header is therefore a 504. `Refquorum-Attempt: refused` keeps the distinction for a client
-that knows all of its attempts. The field `idempotency_key` keeps its documented 503.
+that knows all of its attempts.
+
+**Wrong guess:** the field `idempotency_key` could keep its 503. libcurl repeats such a commit too. The called node now reads the
+body of a refused commit. Without memory for that body it answers 503, because a 504 for all commits would make those without a
+key unrepeatable under overload.
 
 ## Commands
 
 **Wrong guess:** the commands could send the header, and omit it after `upgrade_required`. A node of 0.6.0 ignores the header,
 so a repetition would take effect twice. They read `cluster_version` once instead.
+
+**Wrong guess:** the rejection of a repetition decides the command. It leaves no receipt, so a first attempt that waits in a paused
+node can still delete a repository that is created later. Only a success ends an unknown outcome.
 
 ## Signed requests
 
@@ -48,3 +58,6 @@ so a repetition would take effect twice. They read `cluster_version` once instea
 | A receipt in a register | These requests exist for clusters without a majority. |
 | The map version in the signed body | Changes the documented request, and a pending declaration does not change that version. |
 | Chosen: every reachable node stores the receipt before the execution | Two synced peer requests per node. Equal requests that are signed in one second are duplicates. |
+
+**Wrong guess:** every reachable node can store a receipt. A node with a stalled disk sends heartbeats, and blocked all declarations.
+Three members of group 0 now suffice, after the timeout of 5 s for each of the two requests.
