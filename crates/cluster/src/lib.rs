@@ -62,9 +62,9 @@ pub use refquorum_storage::Pin;
 pub use replica_host::intents::ProxiedWrite;
 pub use repository::audit::UnclonableRef;
 pub use repository::{
-    ConfirmedRepository, HistoryCursor, HistoryPage, PurgeScope, ReceivedTip, RefChange, RefError,
-    RefSnapshot, RefUpdate, RenamedPage, ReplicaDescription, ReplicaState, Repositories, Repository,
-    RepositoryPage, RepositorySettings, Writer,
+    CatalogRequest, ConfirmedRepository, HistoryCursor, HistoryPage, PurgeScope, ReceivedTip, RefChange,
+    RefError, RefSnapshot, RefUpdate, RenamedPage, ReplicaDescription, ReplicaState, Repositories,
+    Repository, RepositoryPage, RepositorySettings, Writer,
 };
 pub use tables::registers::catalog::MutableSettings;
 pub use tables::registers::receipts::{Receipt, RequestDigest};

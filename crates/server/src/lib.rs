@@ -13,6 +13,7 @@ mod connection;
 mod dispatch;
 mod error;
 mod hot_repositories;
+mod idempotency;
 mod listener;
 mod listing;
 mod metrics;

@@ -10,6 +10,7 @@ use super::ReplicaHost;
 use crate::NodeContext;
 use crate::tables::registers::catalog::is_deletion_marker;
 use crate::tables::registers::horizon::HORIZON_NAME;
+use crate::tables::registers::receipts::RECEIPT_PREFIX;
 use crate::tables::registers::version_horizon::VERSION_HORIZON_NAME;
 use crate::tables::registers::{GUARD_NAME, LOCK_NAME};
 
@@ -48,6 +49,10 @@ impl RegisterChange {
             let kind = match (&repository.key, value) {
                 (RepositoryKey::Git { .. }, Some(Value::Object(_))) => ChangeKind::Growth,
                 (RepositoryKey::Git { .. }, _) if is_truncation || is_deletion_marker(name, value) => {
+                    ChangeKind::Essential
+                }
+                // A truncation first publishes the receipt in the root.
+                (RepositoryKey::CatalogEntry(_), _) if name.as_str().starts_with(RECEIPT_PREFIX) => {
                     ChangeKind::Essential
                 }
                 (RepositoryKey::CatalogEntry(_), Some(_)) => ChangeKind::Growth,

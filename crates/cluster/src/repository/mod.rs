@@ -13,6 +13,7 @@ mod reads;
 mod receipt_expiry;
 pub(crate) mod receipt_search;
 pub(crate) mod receipts;
+mod signed_requests;
 mod snapshot;
 mod transfer;
 mod unshallowed_commits;
@@ -25,6 +26,7 @@ use std::sync::atomic::AtomicBool;
 use refquorum_types::{RepositoryId, RepositoryName};
 
 use self::catalog::NameCache;
+pub use self::catalog::receipts::CatalogRequest;
 pub use self::catalog::renamed::RenamedPage;
 pub use self::catalog::{PurgeScope, RepositorySettings};
 use self::clone_tips::CloneTips;
@@ -52,6 +54,7 @@ pub struct Repositories {
     pub(crate) intents: Arc<Intents>,
     pub(crate) collector: Arc<Collector>,
     names: NameCache,
+    signed_receipt_lock: tokio::sync::Mutex<()>,
     clone_tips: CloneTips,
     unshallowed_commits: UnshallowedCommits,
     large_update_bytes: tokio::sync::Semaphore,
@@ -71,9 +74,11 @@ impl Service for Repositories {
         router.add_rpc::<catalog::expiry::CheckExpiry>(self);
         router.add_rpc::<catalog::name_check::ListCheckedGroups>(self);
         router.add_rpc::<catalog::nameless::FindCreationNames>(self);
+        router.add_rpc::<catalog::receipts::SweepReceipts>(self);
         router.add_rpc::<catalog::renamed::ScanRenamed>(self);
         router.add_rpc::<clone_tips::RecordCloneTips>(self);
         router.add_rpc::<unshallowed_commits::ExchangeUnshallowed>(self);
+        router.add_rpc::<signed_requests::SwapSignedReceipt>(self);
         router.add_rpc::<inspection::InspectReplica>(self);
         router.add_rpc::<listing::ListNames>(self);
         router.add_rpc::<receipt_search::FindReceipt>(self);
@@ -95,6 +100,7 @@ impl Repositories {
             names: NameCache::default(),
             large_update_bytes: tokio::sync::Semaphore::new(update::MAX_LARGE_SIZE_IN_FLIGHT),
             observed_locks: update::ObservedLocks::default(),
+            signed_receipt_lock: tokio::sync::Mutex::default(),
             clone_tips: CloneTips::default(),
             unshallowed_commits: UnshallowedCommits::default(),
             has_contention: Arc::default(),

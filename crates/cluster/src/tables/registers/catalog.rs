@@ -10,6 +10,7 @@ use refquorum_types::{RefName, RepositoryId, RepositoryKey, RepositoryName, Tran
 use serde::{Deserialize, Serialize};
 
 use super::records::read_stored_value;
+use crate::RequestDigest;
 use crate::encoding::decode_value;
 
 pub(crate) static ROOT_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from_trusted("refs"));
@@ -86,6 +87,8 @@ pub(crate) struct RootRecord {
     pub entry: CatalogEntry,
     pub state: RepositoryState,
     pub settings: MutableSettings,
+    #[serde(with = "refquorum_types::added_field")]
+    pub receipt: Option<PendingReceipt>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -215,4 +218,12 @@ impl CatalogEntry {
         }
         key
     }
+}
+
+/// Identifies the request that has written a root.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PendingReceipt {
+    /// For a rename, the old name.
+    pub name: RepositoryName,
+    pub digest: RequestDigest,
 }

@@ -17,16 +17,21 @@ pub(crate) const RECEIPT_RETENTION: Duration = Duration::from_hours(24);
 
 /// Identifies a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RequestDigest(pub(crate) [u8; 16]);
+pub struct RequestDigest([u8; 16]);
 
 impl RequestDigest {
     pub fn from_bytes(bytes: &[u8]) -> Self {
         let oid = hash_object(ObjectFormat::Sha256, ObjectKind::Blob, bytes).expect("SHA-256 cannot fail");
         Self(*oid.as_bytes().first_chunk().expect("a SHA-256 digest has 32 bytes"))
     }
+
+    /// Returns the name of a register of receipts that only this digest identifies.
+    pub(crate) fn build_register_name(self) -> RefName {
+        RefName::from_trusted(&format!("{RECEIPT_PREFIX}{:032x}", u128::from_be_bytes(self.0)))
+    }
 }
 
-/// Records that a request has moved a ref to the commit `oid`.
+/// Records that a request has moved a ref to the commit `oid`. For a ref transaction, `oid` and `tree` are null.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     pub digest: RequestDigest,
@@ -40,6 +45,11 @@ pub struct Receipt {
 }
 
 impl Receipt {
+    /// No commit can have moved an unclonable ref, although version 0.2.0 stored a receipt. A transaction can delete one.
+    pub(crate) fn is_valid_for(&self, ref_name: &RefName) -> bool {
+        self.oid.is_null() || ref_name.check_clonable().is_ok()
+    }
+
     /// Versions up to 0.4.0 did not store the field. The expiry stands in for it, because no later time is in the past
     /// while the receipt is valid.
     pub(crate) fn get_max_parent_time(&self) -> i64 {
