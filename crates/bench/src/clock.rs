@@ -58,6 +58,12 @@ impl Schedule {
         Self { start, elapsed_seconds: 0.0, rate, random }
     }
 
+    /// Returns part `index` of `count` of the arrivals at constant intervals, of which the first is at `start`.
+    pub fn from_periodic_share(start: Instant, total_rate: f64, index: usize, count: usize) -> Self {
+        let elapsed_seconds = (index as f64 - count as f64) / total_rate;
+        Self { start, elapsed_seconds, rate: total_rate / count as f64, random: None }
+    }
+
     pub fn get_rate(&self) -> f64 {
         self.rate
     }
@@ -82,6 +88,16 @@ mod tests {
         let last_time = (0..100_000).map(|_| schedule.draw_next_time()).last().unwrap();
         let seconds = (last_time - start).as_secs_f64();
         assert!((1.97..2.03).contains(&seconds), "100,000 arrivals at 50,000/s took {seconds} s");
+    }
+
+    #[test]
+    fn interleaves_periodic_shares() {
+        let start = Instant::now();
+        for (index, expected_seconds) in [(0, [0, 4]), (1, [2, 6])] {
+            let mut schedule = Schedule::from_periodic_share(start, 0.5, index, 2);
+            let actual = [(); 2].map(|()| schedule.draw_next_time() - start);
+            assert_eq!(actual, expected_seconds.map(Duration::from_secs), "index={index}");
+        }
     }
 
     #[tokio::test]

@@ -17,6 +17,8 @@ const MIN_READ_SIZE: usize = 2048;
 const MAX_INFLATED_SIZE: usize = 1 << 30;
 /// An idle connection keeps a buffer of at most this size.
 const MAX_IDLE_BUFFER_SIZE: usize = 4 << 20;
+/// Each growth copies the buffer, whereas its unused pages cost nothing.
+const LARGE_BUFFER_GROWTH_FACTOR: usize = 32;
 
 pub struct Request<'a> {
     pub method: &'a str,
@@ -93,6 +95,15 @@ trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
+pub async fn open_socket(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true)?;
+    // Closing with RST leaves no TIME_WAIT entry. At one connection per push, those entries
+    // would use up the 28,000 ephemeral ports of an address pair.
+    socket.set_zero_linger()?;
+    Ok(socket)
+}
+
 pub struct Connection {
     stream: Box<dyn Stream>,
     buffer: Vec<u8>,
@@ -100,22 +111,20 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub async fn connect_to_address(
-        address: SocketAddr,
-        tls: Option<(Arc<ClientConfig>, ServerName<'static>)>,
+    pub async fn connect_to_address(address: SocketAddr) -> io::Result<Self> {
+        Ok(Self::from_stream(open_socket(address).await?))
+    }
+
+    /// Makes a full handshake. Any thread may poll the future; `socket` stays registered with its own runtime.
+    pub async fn start_tls(
+        socket: TcpStream,
+        (config, name): (Arc<ClientConfig>, ServerName<'static>),
     ) -> io::Result<Self> {
-        let stream = TcpStream::connect(address).await?;
-        stream.set_nodelay(true)?;
-        // Closing with RST leaves no TIME_WAIT entry. At one connection per push, those entries
-        // would use up the 28,000 ephemeral ports of an address pair.
-        stream.set_zero_linger()?;
-        let stream: Box<dyn Stream> = match tls {
-            Some((config, name)) => {
-                Box::new(Box::pin(TlsConnector::from(config).connect(name, stream)).await?)
-            }
-            None => Box::new(stream),
-        };
-        Ok(Self { stream, buffer: Vec::new(), is_reusable: true })
+        Ok(Self::from_stream(Box::pin(TlsConnector::from(config).connect(name, socket)).await?))
+    }
+
+    fn from_stream(stream: impl Stream + 'static) -> Self {
+        Self { stream: Box::new(stream), buffer: Vec::new(), is_reusable: true }
     }
 
     /// Sends `request` except for its last `withheld_length` bytes, which `send_bytes` sends later.
@@ -190,7 +199,15 @@ impl Connection {
     }
 
     async fn read_more(&mut self) -> io::Result<()> {
-        self.buffer.reserve(MIN_READ_SIZE);
+        let length = self.buffer.len();
+        if self.buffer.capacity() - length < MIN_READ_SIZE {
+            let is_large = length > MAX_IDLE_BUFFER_SIZE;
+            self.buffer.reserve(if is_large {
+                length * (LARGE_BUFFER_GROWTH_FACTOR - 1)
+            } else {
+                MIN_READ_SIZE
+            });
+        }
         match self.stream.read_buf(&mut self.buffer).await? {
             0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "connection closed by the server")),
             _ => Ok(()),
@@ -237,7 +254,7 @@ mod tests {
         b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n3\r\ncde\r\n0\r\n\r\n";
 
     async fn receive_bytes(listener: &TcpListener, bytes: &[u8]) -> io::Result<(u16, Vec<u8>)> {
-        let mut connection = Connection::connect_to_address(listener.local_addr()?, None).await?;
+        let mut connection = Connection::connect_to_address(listener.local_addr()?).await?;
         listener.accept().await?.0.write_all(bytes).await?;
         connection.receive_response().await.map(|response| (response.status, response.body.to_vec()))
     }

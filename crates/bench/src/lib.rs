@@ -14,6 +14,7 @@ mod http;
 mod load;
 mod monorepo;
 mod plot;
+mod pool;
 pub mod protocol;
 mod random;
 mod recorder;
@@ -23,6 +24,7 @@ mod report;
 mod run;
 mod scenario;
 mod stock;
+mod summary;
 mod target;
 #[cfg(test)]
 mod testing;

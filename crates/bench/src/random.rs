@@ -4,6 +4,7 @@ use std::io::Write;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
 
 /// Returns the stream that `seed` defines for item `index` of `purpose`.
 pub fn create_random(seed: u64, purpose: &str, index: u64) -> SmallRng {
@@ -32,6 +33,7 @@ pub fn draw_word(random: &mut SmallRng) -> &'static str {
 }
 
 /// Generates text that compresses about three times, like source code, and never repeats.
+#[derive(Serialize, Deserialize)]
 pub struct TextGenerator {
     lines: Vec<String>,
 }

@@ -109,7 +109,11 @@ impl Latencies {
     }
 
     pub fn get_request_count(&self) -> u64 {
-        self.answers.len() + self.refused_count + self.failed_count + self.wrong_count
+        self.answers.len() + self.get_miss_count()
+    }
+
+    pub fn get_miss_count(&self) -> u64 {
+        self.refused_count + self.failed_count + self.wrong_count
     }
 
     /// Returns the nearest-rank quantile in milliseconds, or `None` if that request is a miss.
@@ -135,8 +139,10 @@ pub struct RowKey {
 #[derive(Default)]
 pub struct Recorder {
     pub rows: HashMap<RowKey, Latencies>,
-    /// By phase index, how long after its scheduled time each request was started.
-    pub lags: HashMap<usize, Latencies>,
+    /// By phase index and name of the worker group, how long after its scheduled time each request was started.
+    pub lags: HashMap<(usize, &'static str), Latencies>,
+    /// By phase index, the waits of the requests that found no idle keep-alive connection.
+    pub connection_waits: HashMap<usize, Latencies>,
     /// Push latencies in microseconds through live nodes, by site index and scheduled second.
     pub push_series: HashMap<(usize, u64), Vec<u32>>,
     pub miss_messages: BTreeMap<String, u64>,
@@ -162,6 +168,9 @@ impl Recorder {
     pub fn merge_from(&mut self, other: Self) {
         other.rows.iter().for_each(|(key, row)| self.rows.entry(*key).or_default().merge_from(row));
         other.lags.iter().for_each(|(key, lag)| self.lags.entry(*key).or_default().merge_from(lag));
+        for (key, waits) in &other.connection_waits {
+            self.connection_waits.entry(*key).or_default().merge_from(waits);
+        }
         other
             .push_series
             .into_iter()

@@ -1,16 +1,19 @@
 //! The requests that a client makes to one repository, over Git's protocol and the JSON API.
 
+use std::time::Instant;
+
 use refquorum_types::ObjectId;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use crate::arguments::BULK_TIMEOUT;
-use crate::client::{Pool, limit_duration, retry_step};
+use crate::client::{STEP_TIMEOUT, limit_duration, retry_step_with_timeout};
 use crate::failure::Failure;
 use crate::fetched_pack::FetchedPack;
 use crate::history::{Outcome, RefValue};
 use crate::http::{Request, Response};
+use crate::pool::Pool;
 use crate::protocol::{self, FetchRequest, RefUpdate};
 use crate::ref_table::ListedRef;
 
@@ -19,6 +22,8 @@ const UPLOAD_PACK_HEADERS: &str =
 const RECEIVE_PACK_HEADERS: &str = "Content-Type: application/x-git-receive-pack-request\r\n";
 const JSON_HEADERS: &str = "Content-Type: application/json\r\n";
 const TOKEN_TTL_SECONDS: u64 = 24 * 3600;
+/// A push of the setup gets another `STEP_TIMEOUT` for this many bytes.
+const PACK_SIZE_PER_STEP_TIMEOUT: usize = 16 << 20;
 
 #[derive(Clone, Debug)]
 pub struct Repository {
@@ -119,7 +124,13 @@ impl<'a> Remote<'a> {
     }
 
     pub async fn fetch_pack(&self, request: &FetchRequest<'_>) -> Result<Vec<u8>, Failure> {
-        self.post_upload_pack(&protocol::encode_fetch(request), protocol::parse_fetch_response).await
+        self.fetch_timed_pack(request).await.map(|(_, pack)| pack)
+    }
+
+    /// Also returns the time at which the last byte arrived, before the pack is copied out of the response.
+    pub async fn fetch_timed_pack(&self, request: &FetchRequest<'_>) -> Result<(Instant, Vec<u8>), Failure> {
+        let parse_body = |body: &[u8]| Ok((Instant::now(), protocol::parse_fetch_response(body)?));
+        self.post_upload_pack(&protocol::encode_fetch(request), parse_body).await
     }
 
     /// Checks that `pack`, the answer to `request`, has the first requested commit.
@@ -288,6 +299,10 @@ impl<'a> Remote<'a> {
                 }
             }
         };
-        retry_step(attempt_push).await
+        retry_step_with_timeout(
+            STEP_TIMEOUT * (1 + pack.len() / PACK_SIZE_PER_STEP_TIMEOUT) as u32,
+            attempt_push,
+        )
+        .await
     }
 }

@@ -10,6 +10,7 @@ use serde_json::Value;
 
 use crate::recorder::{Latencies, MISS_MICROSECONDS, Operation, Recorder};
 use crate::run::{Phase, PhaseKind, Run, get_core_count};
+use crate::summary::Summary;
 use crate::usage::ProcessUsage;
 
 /// Milliseconds. `None` means that the request at that rank is a miss.
@@ -26,6 +27,10 @@ impl Percentiles {
     fn from_quantiles(get_quantile: impl Fn(f64) -> Option<f64>) -> Self {
         let [p50_ms, p90_ms, p99_ms, p999_ms, max_ms] = [0.5, 0.9, 0.99, 0.999, 1.0].map(get_quantile);
         Self { p50_ms, p90_ms, p99_ms, p999_ms, max_ms }
+    }
+
+    pub fn from_latencies(latencies: &Latencies) -> Self {
+        Self::from_quantiles(|quantile| latencies.get_quantile(quantile))
     }
 }
 
@@ -62,6 +67,7 @@ pub struct PhaseReport {
     generator_lag: Option<Percentiles>,
     generator_cpu_cores: f64,
     servers: Vec<ProcessReport>,
+    summary: Summary,
 }
 
 #[derive(Serialize)]
@@ -154,12 +160,10 @@ impl Report {
 fn build_phase(run: &Run, recorder: &Recorder, phases: &[Phase], first: &Phase) -> PhaseReport {
     let (mut intervals, mut generator_seconds, mut lag) = (Vec::new(), 0.0, Latencies::default());
     let mut servers: Vec<ProcessUsage> = Vec::new();
-    for (index, [start, end]) in
-        phases.array_windows().enumerate().filter(|(_, [start, _])| start.name == first.name)
-    {
+    let is_in_phase = |index: usize| phases[index].name == first.name;
+    for [start, end] in phases.array_windows().filter(|[start, _]| start.name == first.name) {
         intervals.push((round_value(start.start.as_secs_f64()), round_value(end.start.as_secs_f64())));
         generator_seconds += end.generator_usage.cpu_seconds - start.generator_usage.cpu_seconds;
-        recorder.lags.get(&index).inspect(|phase_lag| lag.merge_from(phase_lag));
         for usage in end.server_usage.iter().map(|usage| usage.subtract_earlier(&start.server_usage)) {
             match servers.iter_mut().find(|server| server.name == usage.name) {
                 Some(server) => {
@@ -169,14 +173,16 @@ fn build_phase(run: &Run, recorder: &Recorder, phases: &[Phase], first: &Phase) 
             }
         }
     }
+    for (_, group_lag) in recorder.lags.iter().filter(|((index, _), _)| is_in_phase(*index)) {
+        lag.merge_from(group_lag);
+    }
     let seconds = intervals.iter().map(|(start, end)| end - start).sum::<f64>().max(1e-3);
 
     let site_labels: Vec<&str> =
         run.site_names.iter().map(String::as_str).chain(["all", "faulted"]).collect();
     let (all_index, faulted_index) = (run.site_names.len(), run.site_names.len() + 1);
     let mut rows: BTreeMap<(Operation, usize), Latencies> = BTreeMap::new();
-    for (key, latencies) in recorder.rows.iter().filter(|(key, _)| phases[key.phase_index].name == first.name)
-    {
+    for (key, latencies) in recorder.rows.iter().filter(|(key, _)| is_in_phase(key.phase_index)) {
         let total_index = key.site_index.map(|_| all_index).filter(|_| run.site_names.len() > 1);
         for label_index in [key.site_index.unwrap_or(faulted_index)].into_iter().chain(total_index) {
             rows.entry((key.operation, label_index)).or_default().merge_from(latencies);
@@ -190,7 +196,7 @@ fn build_phase(run: &Run, recorder: &Recorder, phases: &[Phase], first: &Phase) 
         refused_count: latencies.refused_count,
         failed_count: latencies.failed_count,
         wrong_count: latencies.wrong_count,
-        latency: Percentiles::from_quantiles(|quantile| latencies.get_quantile(quantile)),
+        latency: Percentiles::from_latencies(&latencies),
     };
     let build_server =
         |usage: ProcessUsage| ProcessReport { cpu_cores: round_value(usage.cpu_seconds / seconds), usage };
@@ -200,14 +206,14 @@ fn build_phase(run: &Run, recorder: &Recorder, phases: &[Phase], first: &Phase) 
         intervals,
         seconds: round_value(seconds),
         rows: rows.into_iter().map(build_row).filter(|row| row.request_count > 0).collect(),
-        generator_lag: (lag.get_request_count() > 0)
-            .then(|| Percentiles::from_quantiles(|quantile| lag.get_quantile(quantile))),
+        generator_lag: (lag.get_request_count() > 0).then(|| Percentiles::from_latencies(&lag)),
         generator_cpu_cores: round_value(generator_seconds / seconds),
         servers: servers.into_iter().map(build_server).collect(),
+        summary: Summary::build_summary(recorder, &run.site_names, is_in_phase),
     }
 }
 
-fn format_milliseconds(value: Option<f64>) -> String {
+pub fn format_milliseconds(value: Option<f64>) -> String {
     value.map_or_else(|| "miss".to_owned(), |value| format!("{value:.2}"))
 }
 
@@ -220,6 +226,18 @@ fn write_cells(
     write!(output, "{operation:<25}{site:<10}")?;
     cells.iter().try_for_each(|cell| write!(output, " {cell:>9}"))?;
     writeln!(output)
+}
+
+impl PhaseReport {
+    fn write_summary(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(output, "\n== summary of {} ({:.1} s), in ms ==\n{}", self.name, self.seconds, self.summary)?;
+        write!(output, "CPU: generator {:.2} cores", self.generator_cpu_cores)?;
+        if !self.servers.is_empty() {
+            let cpu_seconds: f64 = self.servers.iter().map(|server| server.usage.cpu_seconds).sum();
+            write!(output, "; nodes {:.2} cores, {cpu_seconds:.1} s", cpu_seconds / self.seconds)?;
+        }
+        writeln!(output)
+    }
 }
 
 impl fmt::Display for PhaseReport {
@@ -270,6 +288,9 @@ impl fmt::Display for Report {
         self.values.iter().try_for_each(|(key, value)| writeln!(output, "{key}: {value}"))?;
         for (message, count) in self.misses.iter().chain(&self.wrong_answers) {
             writeln!(output, "{count:>8} x {message}")?;
+        }
+        for phase in self.phases.iter().filter(|phase| phase.generator_lag.is_some()) {
+            phase.write_summary(output)?;
         }
         writeln!(output, "wrong answers: {}", self.wrong_answer_count)
     }

@@ -70,6 +70,13 @@ pub struct Counters {
     pub miss_count: AtomicU64,
     pub wrong_count: AtomicU64,
     is_interrupted: AtomicBool,
+    phase_id: AtomicUsize,
+}
+
+impl Counters {
+    pub fn get_phase_id(&self) -> PhaseId {
+        PhaseId(self.phase_id.load(Ordering::Relaxed))
+    }
 }
 
 pub struct Run {
@@ -86,7 +93,8 @@ pub struct Run {
     pub recorder: Mutex<Recorder>,
     /// Gives each worker a random stream of its own.
     pub next_stream_index: AtomicU64,
-    phase_id: AtomicUsize,
+    /// The open-loop workers that have opened their connections.
+    pub ready_worker_count: AtomicUsize,
     phases: Mutex<Vec<Phase>>,
     values: Mutex<Vec<(String, serde_json::Value)>>,
     progress: ProgressBar,
@@ -115,7 +123,7 @@ impl Run {
             target,
             recorder: Mutex::default(),
             next_stream_index: AtomicU64::new(0),
-            phase_id: AtomicUsize::new(0),
+            ready_worker_count: AtomicUsize::new(0),
             phases: Mutex::default(),
             values: Mutex::default(),
         };
@@ -128,7 +136,7 @@ impl Run {
         let generator_usage = ProcessUsage::read_process("generator", std::process::id()).unwrap_or_default();
         let (server_usage, start) = (self.target.sample_usage(), self.start.elapsed());
         let mut phases = self.phases.lock();
-        self.phase_id.store(phases.len() * PHASE_KIND_COUNT + kind as usize, Ordering::Relaxed);
+        self.counters.phase_id.store(phases.len() * PHASE_KIND_COUNT + kind as usize, Ordering::Relaxed);
         phases.push(Phase { name: name.to_owned(), kind, start, generator_usage, server_usage });
         self.progress.set_message(name.to_owned());
         if self.progress.is_hidden() {
@@ -150,7 +158,7 @@ impl Run {
     }
 
     pub fn get_phase_id(&self) -> PhaseId {
-        PhaseId(self.phase_id.load(Ordering::Relaxed))
+        self.counters.get_phase_id()
     }
 
     /// Blocks until `deadline`. Fails if the run is interrupted.

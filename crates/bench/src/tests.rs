@@ -128,7 +128,7 @@ fn fails_on_a_server_that_caches_the_value_of_main() {
                 headers: &headers,
                 body: request.body(),
             };
-            let mut connection = Connection::connect_to_address(address, None).await?;
+            let mut connection = Connection::connect_to_address(address).await?;
             let mut body =
                 Bytes::copy_from_slice(connection.exchange_request("localhost", &forwarded).await?.body);
             if request.body().ends_with(b"ref-prefix refs/heads/main\n0000") {

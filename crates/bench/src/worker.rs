@@ -8,14 +8,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures_util::StreamExt;
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use refquorum_storage::{ThreadPriority, set_thread_priority};
 
-use crate::client::{Endpoint, Pool};
+use crate::client::{Endpoint, limit_duration};
 use crate::clock::{Schedule, Timer};
 use crate::failure::Failure;
+use crate::pool::Pool;
 use crate::random::create_random;
 use crate::recorder::{MISS_MICROSECONDS, Operation, Recorder, RowKey};
 use crate::remote::{Remote, Repository};
@@ -29,6 +31,8 @@ const MIN_BATCHED_RATE: f64 = 25_000.0;
 const BATCH_INTERVAL: Duration = Duration::from_micros(200);
 /// A request holds its connection longest at the site `far`, so its nodes get more of them.
 const FAR_CONNECTION_WEIGHT: usize = 3;
+/// An open loop starts with enough TLS connections for a server that does not answer for this long.
+const CONNECTION_RESERVE_SECONDS: f64 = 0.25;
 
 /// A group of threads with the same job.
 #[derive(Clone, Copy)]
@@ -78,8 +82,28 @@ impl WorkerGroup {
         send_request: impl AsyncFn(&Worker<'_>, Instant) + Sync,
     ) -> Result<()> {
         let send_requests = async |worker: &Worker<'_>| {
+            let thread_rate = rate / self.thread_count as f64;
+            worker.open_reserve_connections(thread_rate).await;
+            run.ready_worker_count.fetch_add(1, Ordering::Relaxed);
+            set_thread_priority(ThreadPriority::High);
             let random = SmallRng::from_rng(&mut *worker.random.borrow_mut());
-            let schedule = Schedule::new(Instant::now(), rate / self.thread_count as f64, Some(random));
+            let schedule = Schedule::new(Instant::now(), thread_rate, Some(random));
+            worker.follow_schedule(schedule, is_stopping, |time| send_request(worker, time)).await
+        };
+        self.run_threads(run, send_requests).map(drop)
+    }
+
+    /// Calls `send_request` at constant intervals until `is_stopping`, on each thread in turn.
+    pub fn run_periodic_loop(
+        self,
+        run: &Run,
+        rate: f64,
+        is_stopping: &AtomicBool,
+        send_request: impl AsyncFn(&Worker<'_>, Instant) + Sync,
+    ) -> Result<()> {
+        let start = Instant::now();
+        let send_requests = async |worker: &Worker<'_>| {
+            let schedule = Schedule::from_periodic_share(start, rate, worker.index, self.thread_count);
             worker.follow_schedule(schedule, is_stopping, |time| send_request(worker, time)).await
         };
         self.run_threads(run, send_requests).map(drop)
@@ -144,6 +168,7 @@ pub struct Worker<'a> {
     pub thread_count: usize,
     pub pools: Vec<Pool>,
     pub random: RefCell<SmallRng>,
+    group_name: &'static str,
     site_indexes: Vec<usize>,
     recorder: RefCell<Recorder>,
     unpublished_count: Cell<u64>,
@@ -157,7 +182,7 @@ impl<'a> Worker<'a> {
         let total_weight = group.thread_count * endpoints.iter().map(get_weight).sum::<usize>();
         let create_pool = |endpoint: &Endpoint| {
             let size = (group.connection_count * get_weight(endpoint)).div_ceil(total_weight);
-            Pool::new(endpoint.clone(), size, run.timeout / 2)
+            Pool::new(endpoint.clone(), size, run.timeout / 2, run.counters.clone())
         };
         let find_site = |site: &String| run.site_names.iter().position(|name| name == site);
         Self {
@@ -171,11 +196,19 @@ impl<'a> Worker<'a> {
                 run.next_stream_index.fetch_add(1, Ordering::Relaxed),
             )
             .into(),
+            group_name: group.name,
             site_indexes: endpoints.iter().filter_map(|endpoint| find_site(&endpoint.site)).collect(),
             recorder: RefCell::default(),
             unpublished_count: Cell::new(0),
             published_at: Cell::new(Instant::now()),
         }
+    }
+
+    /// A connection that cannot be opened now is opened on demand, and measured, during the load.
+    async fn open_reserve_connections(&self, rate: f64) {
+        let count = (rate * CONNECTION_RESERVE_SECONDS / self.pools.len() as f64).ceil() as usize;
+        let pools = self.pools.iter().filter(|pool| pool.endpoint.tls.is_some());
+        join_all(pools.map(|pool| limit_duration(self.run.timeout, pool.open_idle_connections(count)))).await;
     }
 
     /// Iterates over this worker's part of `0..count`.
@@ -205,9 +238,9 @@ impl<'a> Worker<'a> {
 
     /// Records that `attempt` is sent now.
     pub fn record_lag(&self, attempt: Attempt) {
-        let phase_index = attempt.phase_id.get_index();
+        let key = (attempt.phase_id.get_index(), self.group_name);
         let lag = attempt.scheduled_at.elapsed();
-        self.recorder.borrow_mut().lags.entry(phase_index).or_default().add_result(lag, Ok(()));
+        self.recorder.borrow_mut().lags.entry(key).or_default().add_result(lag, Ok(()));
     }
 
     /// Starts a request through a random node, without a schedule.
@@ -335,7 +368,11 @@ impl<'a> Worker<'a> {
 impl Drop for Worker<'_> {
     fn drop(&mut self) {
         self.run.counters.request_count.fetch_add(self.unpublished_count.take(), Ordering::Relaxed);
-        self.run.recorder.lock().merge_from(self.recorder.take());
+        let mut recorder = self.run.recorder.lock();
+        recorder.merge_from(self.recorder.take());
+        for pool in &self.pools {
+            recorder.merge_from(Recorder { connection_waits: pool.waits.take(), ..Recorder::default() });
+        }
     }
 }
 

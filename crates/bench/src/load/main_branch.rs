@@ -1,19 +1,15 @@
 //! Keeps main moving. Its commits follow from the seed, so every shard can check reads of it.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use anyhow::Result;
-use rand::RngExt;
 
 use super::pushes::PreparedPush;
 use super::{LoadOptions, Workload};
 use crate::clock::Schedule;
 use crate::history::Outcome;
-use crate::monorepo::{Change, Commit};
 use crate::protocol::RefUpdate;
-use crate::random::{create_random, draw_log_uniform};
 use crate::recorder::Operation;
 use crate::ref_table::MAIN_REF;
 use crate::worker::{Worker, WorkerGroup, run_on_worker};
@@ -33,7 +29,7 @@ impl Workload<'_> {
                 return self.predict_main();
             }
             let tip = self.get_main_tip();
-            let (commit, pack) = self.build_main_commit(&tip);
+            let (commit, pack) = self.monorepo.build_main_commit(&tip);
             let push = PreparedPush::new(
                 RefUpdate { name: MAIN_REF, old: Some(tip.oid), new: Some(commit.oid) },
                 &pack,
@@ -55,7 +51,7 @@ impl Workload<'_> {
     pub fn push_main_commits(&self, push_count: usize) -> Result<()> {
         run_on_worker(self.run, async |worker| {
             for _ in 0..push_count {
-                let (commit, pack) = self.build_main_commit(&self.get_main_tip());
+                let (commit, pack) = self.monorepo.build_main_commit(&self.get_main_tip());
                 let values = [(self.main.ref_index, Some(commit.oid))];
                 self.main.add_commit(commit);
                 self.set_refs(worker.get_remote(0, &self.repository), &values, &pack).await?;
@@ -70,19 +66,12 @@ impl Workload<'_> {
             (self.get_ref(&self.main).get_history(), self.get_main_tip().generation + LOOKAHEAD_COMMIT_COUNT);
         let get_newest_commit = || self.main.commits.lock().back().cloned();
         while let Some(parent) = get_newest_commit().filter(|commit| commit.generation < end_generation) {
-            let (commit, _) = self.build_main_commit(&parent);
+            let (commit, _) = self.monorepo.build_main_commit(&parent);
             let ticket = history.begin_update(Some(parent.oid), Some(commit.oid));
             self.main.add_commit(commit);
             history
                 .finish_update(ticket, &Outcome::Unknown(String::new()))
                 .expect("an unknown outcome is never wrong");
         }
-    }
-
-    fn build_main_commit(&self, parent: &Commit) -> (Arc<Commit>, Vec<u8>) {
-        let mut random = create_random(self.run.seed, "main", parent.generation);
-        let change =
-            Change { directory_seed: random.random(), size: draw_log_uniform(&mut random, 1000, 20_000) };
-        self.monorepo.build_pack(parent, change, &mut random)
     }
 }

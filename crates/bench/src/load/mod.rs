@@ -2,6 +2,7 @@
 
 mod agent_pushes;
 mod git_clients;
+mod import;
 mod main_branch;
 mod options;
 mod pushes;
@@ -12,13 +13,15 @@ mod verification;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
+pub use import::create_empty_repository;
 pub use options::{LoadOptions, MonorepoOptions, ReadMix, Shard};
 use parking_lot::Mutex;
 pub use pushes::convert_outcome;
 use refquorum_types::ObjectId;
-pub use setup::{WorkloadPlan, create_empty_repository};
+pub use setup::WorkloadPlan;
 
 use crate::monorepo::{Commit, Monorepo};
 use crate::ref_table::{RefTable, TrackedRef};
@@ -27,6 +30,7 @@ use crate::run::{PhaseKind, Run, count_threads};
 use crate::worker::{BackgroundJob, Worker, WorkerGroup, run_with_background};
 
 const RECENT_AGENT_COUNT: usize = 1024;
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A branch with one writer.
 pub struct Branch {
@@ -132,22 +136,35 @@ impl Workload<'_> {
             thread_count,
             connection_count: connection_count * connection_percent / 100,
         };
-        let has_long_advertisements =
-            !options.is_post_only && (options.is_unscoped || !run.target.is_cluster());
-        // Decoding a long advertisement blocks its thread for milliseconds, and would delay the other agents on it.
-        let push_thread_count = match has_long_advertisements {
-            true => count_threads(options.push_rate, 16.0) * 4,
-            false => count_threads(options.push_rate, 4000.0),
+        let has_long_advertisements = options.is_unscoped || !run.target.is_cluster();
+        let is_https = run.target.endpoints.iter().any(|endpoint| endpoint.tls.is_some());
+        // A long advertisement or a handshake blocks its thread, and would delay the other agents on it.
+        let push_thread_count = match options.is_post_only {
+            true => count_threads(options.push_rate, 4000.0),
+            false if has_long_advertisements => count_threads(options.push_rate, 16.0) * 4,
+            false => count_threads(options.push_rate, if is_https { 40.0 } else { 500.0 }),
         };
         let push_queues = pushes::PushQueues::new(self, options, push_thread_count)?;
         let git_clients = git_clients::GitClients::set_up(self, options)?;
-        let clone_rate_per_thread = if options.monorepo.is_large { 0.5 } else { 5.0 };
+        let clone_rate_per_thread = if options.monorepo.is_large { 0.25 } else { 5.0 };
         let fetch_rate = options.read_rate * options.read_mix.fetch;
         let ref_read_rate = options.read_rate - fetch_rate;
 
         // Each kind of request has its own threads, so that checking a clone delays no push or read.
+        let push_group = create_group("push", push_thread_count, 20);
+        // Threads that are rarely idle cost less per read, but each needs spare capacity to recover from a delay.
+        let read_thread_count =
+            count_threads(ref_read_rate, 10_000.0).min(3 + count_threads(ref_read_rate, 60_000.0));
+        let read_group = create_group("read", read_thread_count, 67);
+        let fetch_group = create_group("fetch", count_threads(fetch_rate, 2000.0), 10);
+        let listing_group = create_group("listing", count_threads(options.full_listing_rate, 100.0), 1);
+        let expected_ready_count = run.ready_worker_count.load(Ordering::Relaxed)
+            + [push_group, read_group, fetch_group, listing_group]
+                .iter()
+                .map(|group| group.thread_count)
+                .sum::<usize>();
         let jobs: Vec<BackgroundJob<'_>> = vec![
-            Box::new(|stop| push_queues.send_pushes(create_group("push", push_thread_count, 20), stop)),
+            Box::new(|stop| push_queues.send_pushes(push_group, stop)),
             Box::new(|stop| {
                 self.move_main(
                     create_group("main", count_threads(options.main_rate, f64::MAX), 1),
@@ -155,24 +172,9 @@ impl Workload<'_> {
                     stop,
                 )
             }),
-            Box::new(|stop| {
-                // Threads that are rarely idle cost less per read, but each needs spare capacity to recover from a delay.
-                let thread_count =
-                    count_threads(ref_read_rate, 20_000.0).min(2 + count_threads(ref_read_rate, 50_000.0));
-                let group = create_group("read", thread_count, 67);
-                self.send_ref_reads(group, ref_read_rate, options.read_mix, stop)
-            }),
-            Box::new(|stop| {
-                self.send_fetches(
-                    create_group("fetch", count_threads(fetch_rate, 2000.0), 10),
-                    fetch_rate,
-                    stop,
-                )
-            }),
-            Box::new(|stop| {
-                let rate = options.full_listing_rate;
-                self.send_full_listings(create_group("listing", count_threads(rate, 100.0), 1), rate, stop)
-            }),
+            Box::new(|stop| self.send_ref_reads(read_group, ref_read_rate, options.read_mix, stop)),
+            Box::new(|stop| self.send_fetches(fetch_group, fetch_rate, stop)),
+            Box::new(|stop| self.send_full_listings(listing_group, options.full_listing_rate, stop)),
             Box::new(|stop| {
                 self.send_clones(
                     create_group("clone", count_threads(options.clone_rate, clone_rate_per_thread), 1),
@@ -183,7 +185,7 @@ impl Workload<'_> {
             Box::new(|stop| {
                 let rate = options.blobless_clone_rate;
                 self.send_blobless_clones(
-                    create_group("blobless", count_threads(rate, clone_rate_per_thread), 1),
+                    create_group("blobless", count_threads(rate, clone_rate_per_thread / 5.0), 1),
                     rate,
                     stop,
                 )
@@ -191,6 +193,12 @@ impl Workload<'_> {
             Box::new(|stop| git_clients.send_pushes(stop)),
         ];
         run_with_background(jobs, || {
+            let deadline = Instant::now() + run.timeout;
+            while run.ready_worker_count.load(Ordering::Relaxed) < expected_ready_count
+                && Instant::now() < deadline
+            {
+                run.wait_until(Instant::now() + READINESS_POLL_INTERVAL)?;
+            }
             run.wait_in_phase(PhaseKind::Unmeasured, "warm-up", options.warm_up)?;
             let result = drive();
             run.begin_final_checks();

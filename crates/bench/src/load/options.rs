@@ -1,6 +1,7 @@
 //! The options of the standard load.
 
 use std::fmt;
+use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -24,6 +25,11 @@ pub struct MonorepoOptions {
     /// Commits on main before the run
     #[arg(long = "commits", default_value = "500", default_value_if("is_large", "true", "1000000"), value_parser = parse_count, value_name = "N")]
     pub commit_count: usize,
+    /// Keep the generated repository in this directory. Later runs read it from there, and skip its import on
+    /// a cluster that has it
+    #[arg(long = "reuse", value_name = "DIR")]
+    #[serde(skip)]
+    pub cache_directory: Option<PathBuf>,
 }
 
 #[derive(clap::Args, Clone, Debug, Serialize)]

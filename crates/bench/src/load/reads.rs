@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use rand::RngExt;
+use refquorum_storage::{ThreadPriority, set_thread_priority};
 use refquorum_types::ObjectId;
 
 use super::options::ReadMix;
@@ -150,8 +151,7 @@ impl Workload<'_> {
                 let (wants, haves) = (&[commit.oid], commit.parent.as_slice());
                 let request =
                     FetchRequest { wants, haves, is_thin: !is_fully_checked, ..FetchRequest::default() };
-                let pack = self.fetch_value(remote, branch, value, &request).await?;
-                let end = Instant::now();
+                let (end, pack) = self.fetch_value(remote, branch, value, &request).await?;
                 match is_fully_checked {
                     true => FetchedPack::decode_pack(&pack)?.check_objects(&commit.new_oids)?,
                     false => remote.check_commit_presence(&request, &pack).await?,
@@ -170,8 +170,8 @@ impl Workload<'_> {
         branch: &Branch,
         value: RefValue,
         request: &FetchRequest<'_>,
-    ) -> Result<Vec<u8>, Failure> {
-        let (result, tracked) = (remote.fetch_pack(request).await, self.get_ref(branch));
+    ) -> Result<(Instant, Vec<u8>), Failure> {
+        let (result, tracked) = (remote.fetch_timed_pack(request).await, self.get_ref(branch));
         if let Some(message) = result.as_ref().err().and_then(Failure::get_error_packet)
             && self.read_ref(remote, tracked).await? == value
         {
@@ -180,19 +180,38 @@ impl Workload<'_> {
         result
     }
 
-    /// Lists main and fetches it with the options of `request`. Returns its value and the pack.
-    async fn clone_main(
+    /// Lists main, fetches it with the options of `request`, and records the result. `create_check` gets the
+    /// value of main, and returns the check of the pack, which runs on a thread of low priority.
+    async fn send_clone<F: FnOnce(&[u8]) -> Result<(), Failure> + Send + 'static>(
         &self,
-        remote: Remote<'_>,
+        worker: &Worker<'_>,
+        scheduled_at: Instant,
+        operation: Operation,
         request: FetchRequest<'_>,
-    ) -> Result<(ObjectId, Vec<u8>), Failure> {
+        create_check: impl FnOnce(ObjectId) -> F,
+    ) {
+        let attempt = worker.begin_attempt(scheduled_at);
+        let remote = self.draw_reader(worker, attempt.node_index);
         let clone = async {
             let value = self.read_ref(remote, self.get_ref(&self.main)).await?;
             let tip = value.expect("the history allows main no absence after the setup");
-            let request = FetchRequest { wants: &[tip], ..request };
-            Ok((tip, self.fetch_value(remote, &self.main, value, &request).await?))
+            let (request, check_pack) = (FetchRequest { wants: &[tip], ..request }, create_check(tip));
+            Ok((self.fetch_value(remote, &self.main, value, &request).await?, check_pack))
         };
-        limit_duration(BULK_TIMEOUT, clone).await
+        let ((end, pack), check_pack) = match limit_duration(BULK_TIMEOUT, clone).await {
+            Ok(answer) => answer,
+            Err(failure) => return worker.record_result(attempt, operation, Err(failure)),
+        };
+        let check = tokio::task::spawn_blocking(move || {
+            set_thread_priority(ThreadPriority::Low);
+            check_pack(&pack)
+        });
+        worker.record_result_at(
+            attempt,
+            operation,
+            end,
+            check.await.expect("checking a pack does not panic"),
+        );
     }
 
     pub(super) fn send_blobless_clones(
@@ -201,41 +220,34 @@ impl Workload<'_> {
         rate: f64,
         is_stopping: &AtomicBool,
     ) -> Result<()> {
-        group.run_open_loop(self.run, rate, is_stopping, async |worker, scheduled_at| {
-            let attempt = worker.begin_attempt_now().replace_start(scheduled_at);
-            let request = FetchRequest { filter: Some("blob:none"), ..FetchRequest::default() };
-            let result = self.clone_main(self.draw_reader(worker, attempt.node_index), request).await;
-            let end = Instant::now();
-            let result = result.and_then(|(tip, pack)| {
-                let describe_absence =
-                    || Failure::Failed(format!("main has moved too far from {tip} to check its clone"));
-                Ok((pack, self.main.find_commit(tip).ok_or_else(describe_absence)?.commit_and_tree_count))
-            });
-            let check_pack =
-                move || result.and_then(|(pack, count)| FetchedPack::check_object_count(&pack, count));
-            let result =
-                tokio::task::spawn_blocking(check_pack).await.expect("checking a pack does not panic");
-            worker.record_result_at(attempt, Operation::BloblessClone, end, result);
+        let request = FetchRequest { filter: Some("blob:none"), ..FetchRequest::default() };
+        group.run_periodic_loop(self.run, rate, is_stopping, async |worker, scheduled_at| {
+            let create_check = |tip| {
+                let commit = self.main.find_commit(tip);
+                move |pack: &[u8]| match commit {
+                    Some(commit) => FetchedPack::check_object_count(pack, commit.commit_and_tree_count),
+                    None => {
+                        Err(Failure::Failed(format!("main has moved too far from {tip} to check its clone")))
+                    }
+                }
+            };
+            self.send_clone(worker, scheduled_at, Operation::BloblessClone, request, create_check).await;
         })
     }
 
     pub(super) fn send_clones(&self, group: WorkerGroup, rate: f64, is_stopping: &AtomicBool) -> Result<()> {
         let is_first_clone = AtomicBool::new(true);
-        group.run_open_loop(self.run, rate, is_stopping, async |worker, scheduled_at| {
-            let attempt = worker.begin_attempt_now().replace_start(scheduled_at);
-            let remote = self.draw_reader(worker, attempt.node_index);
-            let result =
-                self.clone_main(remote, FetchRequest { depth: Some(1), ..FetchRequest::default() }).await;
-            let end = Instant::now();
-            let is_fully_checked =
-                is_first_clone.swap(false, Ordering::Relaxed) || worker.draw_index(FULL_CHECK_INTERVAL) == 0;
-            let check_pack = move || match result? {
-                (tip, pack) if is_fully_checked => FetchedPack::decode_pack(&pack)?.check_closure(tip, true),
-                (tip, pack) => FetchedPack::check_commit_presence(&pack, tip),
+        let request = FetchRequest { depth: Some(1), ..FetchRequest::default() };
+        group.run_periodic_loop(self.run, rate, is_stopping, async |worker, scheduled_at| {
+            let create_check = |tip| {
+                let is_fully_checked = is_first_clone.swap(false, Ordering::Relaxed)
+                    || worker.draw_index(FULL_CHECK_INTERVAL) == 0;
+                move |pack: &[u8]| match is_fully_checked {
+                    true => FetchedPack::decode_pack(pack)?.check_closure(tip, true),
+                    false => FetchedPack::check_commit_presence(pack, tip),
+                }
             };
-            let result =
-                tokio::task::spawn_blocking(check_pack).await.expect("checking a pack does not panic");
-            worker.record_result_at(attempt, Operation::ShallowClone, end, result);
+            self.send_clone(worker, scheduled_at, Operation::ShallowClone, request, create_check).await;
         })
     }
 }

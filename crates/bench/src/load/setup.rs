@@ -1,22 +1,26 @@
 //! Creates the monorepo, its branches and the agents' tokens on the target.
 
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use refquorum_types::ObjectId;
 
 use super::git_clients::format_client_ref;
+use super::import::{ImportedRepository, import_main};
 use super::{Branch, LoadOptions, MonorepoOptions, RECENT_AGENT_COUNT, Shard, Workload};
 use crate::client::retry_step;
 use crate::failure::Failure;
 use crate::history::{Outcome, RefValue};
-use crate::monorepo::{Change, Commit, Monorepo, SMALL_CHANGE_SIZE, create_pack_writer, finish_pack};
-use crate::protocol::{FetchRequest, RefUpdate, iterate_listed_refs};
+use crate::monorepo::{Change, SMALL_CHANGE_SIZE, create_pack_writer, finish_pack};
+use crate::protocol::RefUpdate;
 use crate::random::create_random;
 use crate::ref_table::{MAIN_REF, RefTable, TrackedRef};
-use crate::remote::{Remote, Repository};
-use crate::run::Run;
-use crate::worker::{Worker, WorkerGroup, run_on_worker};
+use crate::remote::Remote;
+use crate::run::{PhaseKind, Run};
+use crate::worker::WorkerGroup;
 
 const BRANCHES_PER_PUSH: usize = 500;
 const PUSH_CONCURRENCY: usize = 8;
@@ -24,6 +28,9 @@ const TOKEN_CONCURRENCY: usize = 64;
 /// The tip, and a push that may still be applied, stay in memory beside the next push.
 const COMMITS_PER_AGENT: usize = 3;
 const COMMITS_ON_MAIN: usize = 2 * super::main_branch::LOOKAHEAD_COMMIT_COUNT as usize;
+/// A node that uses less than this fraction of a core has no background work.
+const MAX_IDLE_CPU_CORES: f64 = 0.3;
+const CPU_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct WorkloadPlan<'a> {
     pub monorepo: &'a MonorepoOptions,
@@ -51,66 +58,6 @@ impl<'a> WorkloadPlan<'a> {
     }
 }
 
-/// Creates a repository for this run. It fails rather than write to one that has refs.
-pub fn create_empty_repository(run: &Run, repository: &Repository) -> Result<()> {
-    let has_refs = run_on_worker(run, async |worker| {
-        let remote = worker.get_remote(0, repository);
-        if run.target.is_cluster() {
-            retry_step(async || remote.create_repository().await).await?;
-        }
-        Ok(remote
-            .list_refs("refs/", |body| {
-                iterate_listed_refs(body).next().transpose().map(|first| first.is_some())
-            })
-            .await?)
-    });
-    let has_refs = has_refs.with_context(|| format!("cannot open repository {}", repository.name))?;
-    ensure!(!has_refs, "repository {} already has refs; use an empty one or another --seed", repository.name);
-    Ok(())
-}
-
-/// Generates the history. The first shard pushes it, and the others wait for that.
-fn import_main(
-    run: &Run,
-    repository: &Repository,
-    options: &MonorepoOptions,
-    shard: Shard,
-) -> Result<(Monorepo, Arc<Commit>)> {
-    if shard.index == 0 {
-        create_empty_repository(run, repository)?;
-    }
-    let mut pushed_oid = None;
-    let mut push_pack = |oid, pack: &[u8]| {
-        let update = RefUpdate { name: MAIN_REF, old: pushed_oid.replace(oid), new: Some(oid) };
-        if shard.index != 0 {
-            return Ok(());
-        }
-        run_on_worker(run, async |worker| {
-            Ok(worker.get_remote(0, repository).apply_updates(&[update], pack).await?)
-        })
-    };
-    let (monorepo, tip) = if options.is_large {
-        Monorepo::generate_large_repository(run.seed, options.file_count, options.commit_count, push_pack)?
-    } else {
-        let (monorepo, pack, tip) =
-            Monorepo::generate_repository(run.seed, options.file_count, options.commit_count);
-        push_pack(tip.oid, &pack)?;
-        (monorepo, tip)
-    };
-    if shard.index != 0 {
-        let request = FetchRequest { wants: &[tip.oid], haves: &[tip.oid], ..FetchRequest::default() };
-        let fetch_tip = async |worker: &Worker<'_>| {
-            Ok(retry_step(async || {
-                let result = worker.get_remote(0, repository).fetch_pack(&request).await;
-                result.map_err(|_| Failure::Failed("shard 0 has not pushed main with this --seed".into()))
-            })
-            .await?)
-        };
-        run_on_worker(run, fetch_tip)?;
-    }
-    Ok((monorepo, tip))
-}
-
 impl<'a> Workload<'a> {
     pub fn set_up(run: &'a Run, plan: WorkloadPlan<'_>) -> Result<Self> {
         let (options, shard) = (plan.monorepo, plan.shard);
@@ -121,18 +68,25 @@ impl<'a> Workload<'a> {
         );
         // Shards have the same seed, but must not send the same traffic.
         run.next_stream_index.fetch_add((shard.index as u64) << 32, Ordering::Relaxed);
-        let repository = run.target.select_repository(format!("bench/monorepo-{}", run.seed));
-        let (monorepo, tip) = import_main(run, &repository, options, shard).context("cannot import main")?;
+        let start = Instant::now();
+        let ImportedRepository { repository, monorepo, tip, mut existing_refs } =
+            import_main(run, options, shard).context("cannot import main")?;
+        run.begin_phase(PhaseKind::Unmeasured, "branches and tokens");
         let format_agent_ref = |number: usize| format!("refs/heads/agents/{number}/work");
-        let describe_ref = |name: String, number: usize| match number % shard.count == shard.index {
-            true => TrackedRef::new(name, None),
+        let describe_ref = |name: String, number: usize, value| match number % shard.count == shard.index {
+            true => TrackedRef::new(name, value),
             false => TrackedRef { name, history: None },
         };
         let mut refs = vec![TrackedRef::new(MAIN_REF.into(), Some(tip.oid))];
-        refs.extend((0..options.branch_count).map(|number| describe_ref(format_agent_ref(number), number)));
+        refs.extend((0..options.branch_count).map(|number| {
+            let name = format_agent_ref(number);
+            let value = existing_refs.remove(&name);
+            describe_ref(name, number, value)
+        }));
+        // A Git client starts from main, so the branch of an earlier one is deleted with the unknown refs.
         refs.extend(
             (0..plan.git_client_count * shard.count)
-                .map(|number| describe_ref(format_client_ref(number), number)),
+                .map(|number| describe_ref(format_client_ref(number), number, None)),
         );
         refs.extend(plan.extra_ref_names.into_iter().map(|name| TrackedRef::new(name, None)));
         let table = RefTable::new(refs);
@@ -157,13 +111,29 @@ impl<'a> Workload<'a> {
         workload.main.add_commit(tip);
         if shard.index != 0 {
             workload.predict_main();
+        } else {
+            workload.delete_refs(&existing_refs).context("cannot delete the refs of an earlier run")?;
         }
         workload.create_branches().context("cannot create the agent branches")?;
         if run.target.is_cluster() {
             workload.create_tokens(plan.is_unscoped).context("cannot create the tokens")?;
         }
         run.target.finish_setup()?;
+        if options.is_large {
+            wait_for_idle_nodes(run, start.elapsed())?;
+        }
         Ok(workload)
+    }
+
+    fn delete_refs(&self, refs: &BTreeMap<String, ObjectId>) -> Result<()> {
+        let updates: Vec<_> =
+            refs.iter().map(|(name, oid)| RefUpdate { name, old: Some(*oid), new: None }).collect();
+        let batches: Vec<_> = updates.chunks(BRANCHES_PER_PUSH).collect();
+        let group = WorkerGroup::from_concurrency(self.run, "setup", PUSH_CONCURRENCY);
+        group.run_closed_loop(self.run, batches.len(), PUSH_CONCURRENCY, async |worker, batch_index| {
+            worker.draw_remote(&self.repository).apply_updates(batches[batch_index], &[]).await?;
+            Ok(true)
+        })
     }
 
     /// Applies an unmeasured atomic push that sets the ref at each index to its value.
@@ -223,6 +193,22 @@ impl<'a> Workload<'a> {
         }
         Ok(())
     }
+}
+
+/// Waits for at most `timeout` until the nodes on this machine have packed the objects of the setup.
+fn wait_for_idle_nodes(run: &Run, timeout: Duration) -> Result<()> {
+    run.begin_phase(PhaseKind::Unmeasured, "waiting for idle nodes");
+    let deadline = Instant::now() + timeout;
+    let max_cpu_seconds = MAX_IDLE_CPU_CORES * CPU_SAMPLE_INTERVAL.as_secs_f64();
+    let mut samples = run.target.sample_usage();
+    while !samples.is_empty() && Instant::now() < deadline {
+        run.wait_until(Instant::now() + CPU_SAMPLE_INTERVAL)?;
+        let earlier = std::mem::replace(&mut samples, run.target.sample_usage());
+        if samples.iter().all(|usage| usage.subtract_earlier(&earlier).cpu_seconds < max_cpu_seconds) {
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Returns the `write` pattern of the token of the agent that pushes to `ref_name`.

@@ -18,7 +18,8 @@ use crate::random::create_random;
 
 const SHAPE: TreeShape =
     TreeShape { inner_fanouts: &[12, 8, 5, 3], file_sizes: (200, 4000), wide_file_count: 5000 };
-const COMMITS_PER_PACK: usize = 20_000;
+/// A server reads the bases of a pack's blobs and the unchanged entries of its trees once per pack.
+const COMMITS_PER_PACK: usize = 125_000;
 /// Git's default.
 const MAX_DELTA_DEPTH: u8 = 50;
 /// A merge takes this many commits at most: three on each side, and itself.
@@ -29,7 +30,8 @@ struct HistoryBuilder<'a> {
     random: SmallRng,
     /// The objects of the next pack.
     objects: Vec<NewObject>,
-    /// The delta depth of each current tree that is stored as a delta.
+    /// The delta depth of each current tree of the next pack. No other tree is a delta base, because a server
+    /// resolves the chains of external bases on one thread.
     tree_depths: HashMap<ObjectId, u8>,
     commit_count: usize,
 }
@@ -61,6 +63,7 @@ impl Monorepo {
                 while sender.send((tip.oid, pack)).is_ok() && builder.commit_count < commit_count {
                     tip = builder
                         .extend_history(tip, commit_count.min(builder.commit_count + COMMITS_PER_PACK));
+                    builder.tree_depths.clear();
                     let objects = std::mem::take(&mut builder.objects);
                     pack = std::thread::spawn(move || {
                         let mut writer = create_pack_writer();
@@ -131,10 +134,11 @@ impl HistoryBuilder<'_> {
                 true => self.tree_depths.get(&base).copied(),
                 false => self.tree_depths.remove(&base),
             };
-            match base_depth.unwrap_or(0) {
-                MAX_DELTA_DEPTH => (object.base, object.entry) = (None, tree.data.clone()),
-                depth => _ = self.tree_depths.insert(object.oid, depth + 1),
+            let depth = base_depth.filter(|depth| *depth < MAX_DELTA_DEPTH).map_or(0, |depth| depth + 1);
+            if depth == 0 {
+                (object.base, object.entry) = (None, tree.data.clone());
             }
+            self.tree_depths.insert(object.oid, depth);
         }
         let commit = create_commit(parents, root, &mut self.random, &mut objects);
         self.objects.extend(objects.into_iter().rev());

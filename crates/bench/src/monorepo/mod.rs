@@ -1,15 +1,19 @@
 //! Generates a source tree, its history, and the thin packs of new commits.
 
+mod cache;
 mod large;
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+pub use cache::{CacheEntry, CachedRepository};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt};
 use refquorum_git::delta::DeltaEncoder;
 use refquorum_git::object::{FileMode, TreeEntry, encode_tree};
 use refquorum_git::{ObjectKind, PackWriter};
 use refquorum_types::{ObjectFormat, ObjectId};
+use serde::{Deserialize, Serialize};
 
 use crate::random::{TextGenerator, create_random, draw_log_uniform, draw_word};
 
@@ -89,7 +93,7 @@ struct TreeShape {
 }
 
 /// A text file is its original text with one replaceable section in the middle.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct File {
     oid_offset: u32,
     text_index: u32,
@@ -98,7 +102,7 @@ struct File {
 }
 
 /// A tree. Commits share the directories that they do not change.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Directory {
     oid: ObjectId,
     data: Vec<u8>,
@@ -107,6 +111,7 @@ struct Directory {
     subdirectories: Vec<(u32, Arc<Directory>)>,
 }
 
+#[derive(Serialize, Deserialize)]
 pub struct Commit {
     pub oid: ObjectId,
     pub parent: Option<ObjectId>,
@@ -207,9 +212,11 @@ fn write_objects<'a>(objects: impl IntoIterator<Item = &'a NewObject>, writer: &
     }
 }
 
+#[derive(Serialize, Deserialize)]
 pub struct Monorepo {
+    pub seed: u64,
     text_generator: TextGenerator,
-    original_texts: Vec<Vec<u8>>,
+    original_texts: Vec<Bytes>,
 }
 
 impl Monorepo {
@@ -237,7 +244,8 @@ impl Monorepo {
         random: &mut SmallRng,
         writer: &mut PackWriter,
     ) -> (Self, Arc<Commit>) {
-        let mut monorepo = Self { text_generator: TextGenerator::new(seed), original_texts: Vec::new() };
+        let mut monorepo =
+            Self { seed, text_generator: TextGenerator::new(seed), original_texts: Vec::new() };
         let top_fanout =
             file_count.div_ceil(FILES_PER_LEAF_DIRECTORY * shape.inner_fanouts.iter().product::<usize>());
         let fanouts = [&[top_fanout.max(1)], shape.inner_fanouts].concat();
@@ -277,7 +285,7 @@ impl Monorepo {
             let oid = add_whole_object(writer, ObjectKind::Blob, &text);
             entries.push((FileMode::FILE, format!("{}_{index}.rs", draw_word(random)), oid));
             files.push((oid, self.original_texts.len() as u32, text.len() as u32));
-            self.original_texts.push(text);
+            self.original_texts.push(text.into());
         }
         // Only the files of the root and of this directory exist if this is the first one at the top level.
         let has_wide_child = shape.wide_file_count > 0 && self.original_texts.len() == 2;
@@ -339,6 +347,14 @@ impl Monorepo {
     ) -> (Arc<Commit>, Vec<u8>) {
         let mut writer = create_pack_writer();
         (self.build_commit(parent, change, random, &mut writer), finish_pack(writer))
+    }
+
+    /// Returns the child of `parent` on main, which follows from the seed, and its thin pack.
+    pub fn build_main_commit(&self, parent: &Commit) -> (Arc<Commit>, Vec<u8>) {
+        let mut random = create_random(self.seed, "main", parent.generation);
+        let change =
+            Change { directory_seed: random.random(), size: draw_log_uniform(&mut random, 1000, 20_000) };
+        self.build_pack(parent, change, &mut random)
     }
 
     fn edit_directory(

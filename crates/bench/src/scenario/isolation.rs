@@ -116,7 +116,9 @@ pub fn run_scenario(run: &Run, options: &IsolationOptions, common: &CommonOption
     // The hot repository has its own run, so that its requests are not among the measured ones.
     let mut hot_run = Run::start_run(Target::open_target(&common.target)?, common)?;
     hot_run.seed = run.seed.wrapping_add(1);
-    let hot_workload = Workload::set_up(&hot_run, WorkloadPlan::from_monorepo(&options.load.monorepo))?;
+    let mut hot_monorepo = options.load.monorepo.clone();
+    hot_monorepo.cache_directory = hot_monorepo.cache_directory.map(|directory| directory.join("hot"));
+    let hot_workload = Workload::set_up(&hot_run, WorkloadPlan::from_monorepo(&hot_monorepo))?;
 
     let large_repository = &Repository::from_name(format!("bench/large-{}", run.seed));
     create_empty_repository(run, large_repository)?;

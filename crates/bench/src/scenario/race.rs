@@ -10,11 +10,12 @@ use rand::RngExt;
 
 use super::HEALTHY_PHASE;
 use crate::arguments::parse_count;
-use crate::client::{Pool, limit_duration};
+use crate::client::limit_duration;
 use crate::clock::Timer;
 use crate::history::Outcome;
 use crate::load::{LoadOptions, Workload, WorkloadPlan, convert_outcome};
 use crate::monorepo::{Change, Commit};
+use crate::pool::Pool;
 use crate::protocol::{RefUpdate, encode_push};
 use crate::random::draw_log_uniform;
 use crate::recorder::Operation;

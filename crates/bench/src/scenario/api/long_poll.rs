@@ -13,9 +13,10 @@ use serde_json::{Value, json};
 
 use super::{Scenario, check_equality};
 use crate::arguments::BULK_TIMEOUT;
-use crate::client::{Pool, limit_duration};
+use crate::client::limit_duration;
 use crate::failure::Failure;
 use crate::fetched_pack::FetchedPack;
+use crate::pool::Pool;
 use crate::protocol::{FetchRequest, RefUpdate};
 use crate::random::create_random;
 use crate::recorder::Operation;
