@@ -28,6 +28,23 @@ fn has_valid_trailer(pack: &[u8]) -> bool {
         .is_some_and(|(content, trailer)| digest(&SHA1_FOR_LEGACY_USE_ONLY, content).as_ref() == trailer)
 }
 
+/// Returns the type and the inflated data of the next entry.
+fn read_entry(input: &mut &[u8]) -> Option<(EntryType, Vec<u8>)> {
+    let (entry_type, size) = read_entry_header(input, ObjectFormat::Sha1).ok()?;
+    let (data, stream_length) = inflate_bytes(input, size)?;
+    *input = &input[stream_length..];
+    Some((entry_type, data))
+}
+
+/// Neither hashes nor keeps the trees and blobs, all of which precede the commit in a clone from a base pack.
+fn find_whole_commit(mut pack: &[u8], commit: ObjectId) -> Option<()> {
+    let mut entries = (0..read_pack_header(&mut pack).ok()?).map_while(|_| read_entry(&mut pack));
+    let kind = ObjectKind::Commit;
+    entries
+        .any(|(entry_type, data)| entry_type == EntryType::Whole(kind) && compute_oid(kind, &data) == commit)
+        .then_some(())
+}
+
 impl FetchedPack {
     /// Checks the trailer and the object count of a pack that is too large to decode during a run.
     pub fn check_object_count(pack: &[u8], expected: u32) -> Result<(), Failure> {
@@ -51,7 +68,8 @@ impl FetchedPack {
 
     /// Checks that `pack` has `commit`, decoding only as far as necessary.
     pub fn check_commit_presence(pack: &[u8], commit: ObjectId) -> Result<(), Failure> {
-        let result = Self::default().decode_entries(pack, Some(commit));
+        let result =
+            find_whole_commit(pack, commit).or_else(|| Self::default().decode_entries(pack, Some(commit)));
         result.ok_or_else(|| Failure::Wrong(format!("the fetched pack lacks the requested commit {commit}")))
     }
 
@@ -93,10 +111,8 @@ impl FetchedPack {
         let (mut input, mut unresolved) = (content, Vec::new());
         for _ in 0..read_pack_header(&mut input).ok()? {
             let offset = (content.len() - input.len()) as u64;
-            let (entry_type, size) = read_entry_header(&mut input, ObjectFormat::Sha1).ok()?;
-            let (data, stream_length) = inflate_bytes(input, size)?;
+            let (entry_type, data) = read_entry(&mut input)?;
             let data = Bytes::from(data);
-            input = &input[stream_length..];
             if self.resolve_entry(offset, &entry_type, &data).is_none() {
                 unresolved.push((offset, entry_type, data));
             } else if target.is_some_and(|target| self.objects.contains_key(&target)) {

@@ -146,7 +146,7 @@ impl Workload<'_> {
         };
         let push_queues = pushes::PushQueues::new(self, options, push_thread_count)?;
         let git_clients = git_clients::GitClients::set_up(self, options)?;
-        let clone_rate_per_thread = if options.monorepo.is_large { 0.25 } else { 5.0 };
+        let clone_rate_per_thread = if options.monorepo.is_large { 0.0625 } else { 5.0 };
         let fetch_rate = options.read_rate * options.read_mix.fetch;
         let ref_read_rate = options.read_rate - fetch_rate;
 
@@ -155,7 +155,7 @@ impl Workload<'_> {
         // Threads that are rarely idle cost less per read, but each needs spare capacity to recover from a delay.
         let read_thread_count =
             count_threads(ref_read_rate, 10_000.0).min(3 + count_threads(ref_read_rate, 60_000.0));
-        let read_group = create_group("read", read_thread_count, 67);
+        let read_group = create_group("read", read_thread_count, 64);
         let fetch_group = create_group("fetch", count_threads(fetch_rate, 2000.0), 10);
         let listing_group = create_group("listing", count_threads(options.full_listing_rate, 100.0), 1);
         let expected_ready_count = run.ready_worker_count.load(Ordering::Relaxed)
@@ -177,7 +177,7 @@ impl Workload<'_> {
             Box::new(|stop| self.send_full_listings(listing_group, options.full_listing_rate, stop)),
             Box::new(|stop| {
                 self.send_clones(
-                    create_group("clone", count_threads(options.clone_rate, clone_rate_per_thread), 1),
+                    create_group("clone", count_threads(options.clone_rate, clone_rate_per_thread), 4),
                     options.clone_rate,
                     stop,
                 )
@@ -185,7 +185,7 @@ impl Workload<'_> {
             Box::new(|stop| {
                 let rate = options.blobless_clone_rate;
                 self.send_blobless_clones(
-                    create_group("blobless", count_threads(rate, clone_rate_per_thread / 5.0), 1),
+                    create_group("blobless", count_threads(rate, clone_rate_per_thread / 2.0), 1),
                     rate,
                     stop,
                 )

@@ -30,6 +30,8 @@ const COMMITS_PER_AGENT: usize = 3;
 const COMMITS_ON_MAIN: usize = 2 * super::main_branch::LOOKAHEAD_COMMIT_COUNT as usize;
 /// A node that uses less than this fraction of a core has no background work.
 const MAX_IDLE_CPU_CORES: f64 = 0.3;
+/// The wait for idle nodes ends after this multiple of the time of the setup, because they may have another load.
+const IDLE_TIMEOUT_FACTOR: u32 = 8;
 const CPU_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct WorkloadPlan<'a> {
@@ -120,7 +122,7 @@ impl<'a> Workload<'a> {
         }
         run.target.finish_setup()?;
         if options.is_large {
-            wait_for_idle_nodes(run, start.elapsed())?;
+            wait_for_idle_nodes(run, start.elapsed() * IDLE_TIMEOUT_FACTOR)?;
         }
         Ok(workload)
     }
