@@ -56,6 +56,40 @@ fn main_job_clones_a_repository_of_the_large_shape() {
 }
 
 #[test]
+fn main_job_reuses_its_repository_on_the_same_cluster_and_on_another_one() {
+    let cache_directory = tempfile::tempdir().unwrap();
+    let clusters = [(); 2].map(|()| TestCluster::start_private(&["--set=group_count=8"]));
+    let create_bench_command = |cluster_index: usize, arguments: &str| {
+        let common =
+            "--files 1 --commits 5 --read-rate 200 --push-rate 20 --warm-up 0s --blobless-clone-rate 10";
+        let mut command = create_command(&["bench"]);
+        command.args(arguments.split(' ')).args(common.split(' ')).arg("--reuse").arg(cache_directory.path());
+        command.args(["--json", "--dir"]).arg(clusters[cluster_index].get_directory());
+        command
+    };
+    // Later runs find a moved main, surplus branches, missing branches, a main that a race has moved, and nothing.
+    let runs = [
+        (0, "main --duration 1s --branches 40 --seed 1"),
+        (0, "main --duration 1s --branches 20 --seed 1 --main-rate 0"),
+        (0, "main --duration 1s --branches 20 --seed 1 --main-rate 0"),
+        (0, "race --baseline 1s --branches 30 --racers 5 --rounds 1 --round-interval 0s"),
+        (0, "main --duration 1s --branches 30"),
+        (1, "main --duration 1s --branches 30"),
+    ];
+    for (cluster_index, arguments) in runs {
+        let output = expect_success(&mut create_bench_command(cluster_index, arguments));
+        let report: Value = serde_json::from_str(&output).unwrap();
+        assert_eq!(report["values"]["repository"], "bench/monorepo-1-small-1-files-5-commits");
+        assert_answered(&report, &["whole_push", "blobless_clone"]);
+        assert_eq!(report["phases"][0]["summary"][0]["name"], "push_up_to_64_kb near");
+    }
+
+    std::fs::write(cache_directory.path().join("small-1-files-5-commits-v1/state"), "corrupt data").unwrap();
+    let output = create_bench_command(0, "main").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("invalid checksum"), "{output:?}");
+}
+
+#[test]
 fn main_job_reports_disk_use_per_interval_and_for_the_live_data() {
     let report = run_bench(
         &TestCluster::start_private(&["--set=group_count=8"]),

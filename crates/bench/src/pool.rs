@@ -198,3 +198,41 @@ impl Pool {
         connection.expect("each idle permit has a connection").into_open()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use futures_util::StreamExt;
+    use futures_util::stream::FuturesUnordered;
+
+    use super::*;
+    use crate::stock::local_server::LocalServer;
+
+    #[tokio::test]
+    async fn sends_a_backlog_on_the_open_connection_while_handshakes_are_pending() {
+        const REQUEST_COUNT: usize = 50;
+        const TIMEOUT: Duration = Duration::from_secs(60);
+        // This listener completes no handshake.
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = Endpoint {
+            name: "node".into(),
+            site: "east".into(),
+            host: "localhost".into(),
+            address: listener.local_addr().unwrap(),
+            tls: Some((refquorum_client::create_tls_config(None).unwrap(), "localhost".try_into().unwrap())),
+        };
+        let pool = Pool::new(endpoint, REQUEST_COUNT, TIMEOUT, Arc::default());
+        let server =
+            LocalServer::start_server(1, |_| async { Ok(http::Response::new(Bytes::new())) }).unwrap();
+        let address = server.get_url().trim_start_matches("http://").parse().unwrap();
+        pool.add_idle(Connection::connect_to_address(address).await.unwrap());
+
+        let request = Request { method: "GET", path: ["/", "", "", ""], token: None, headers: "", body: &[] };
+        let requests: FuturesUnordered<_> =
+            (0..REQUEST_COUNT).map(|_| pool.send_read(&request, |response| Ok(response.status))).collect();
+        let expected_count = REQUEST_COUNT - MAX_CONCURRENT_HANDSHAKE_COUNT;
+        let statuses = tokio::time::timeout(TIMEOUT, requests.take(expected_count).collect::<Vec<_>>()).await;
+        assert_eq!(statuses.unwrap(), vec![Ok(200); expected_count]);
+        assert_eq!(pool.waits.borrow()[&0].get_request_count(), expected_count as u64 - 1);
+    }
+}
