@@ -208,8 +208,8 @@ mod tests {
     use super::*;
     use crate::stock::local_server::LocalServer;
 
-    #[tokio::test]
-    async fn sends_a_backlog_on_the_open_connection_while_handshakes_are_pending() {
+    #[test]
+    fn sends_a_backlog_on_the_open_connection_while_handshakes_are_pending() {
         const REQUEST_COUNT: usize = 50;
         const TIMEOUT: Duration = Duration::from_secs(60);
         // This listener completes no handshake.
@@ -224,14 +224,17 @@ mod tests {
         let pool = Pool::new(endpoint, REQUEST_COUNT, TIMEOUT, Arc::default());
         let server =
             LocalServer::start_server(1, |_| async { Ok(http::Response::new(Bytes::new())) }).unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let _context = runtime.enter();
         let address = server.get_url().trim_start_matches("http://").parse().unwrap();
-        pool.add_idle(Connection::connect_to_address(address).await.unwrap());
+        pool.add_idle(runtime.block_on(Connection::connect_to_address(address)).unwrap());
 
         let request = Request { method: "GET", path: ["/", "", "", ""], token: None, headers: "", body: &[] };
         let requests: FuturesUnordered<_> =
             (0..REQUEST_COUNT).map(|_| pool.send_read(&request, |response| Ok(response.status))).collect();
         let expected_count = REQUEST_COUNT - MAX_CONCURRENT_HANDSHAKE_COUNT;
-        let statuses = tokio::time::timeout(TIMEOUT, requests.take(expected_count).collect::<Vec<_>>()).await;
+        let statuses = runtime
+            .block_on(tokio::time::timeout(TIMEOUT, requests.take(expected_count).collect::<Vec<_>>()));
         assert_eq!(statuses.unwrap(), vec![Ok(200); expected_count]);
         assert_eq!(pool.waits.borrow()[&0].get_request_count(), expected_count as u64 - 1);
     }
