@@ -7,29 +7,29 @@ use bytes::Bytes;
 use http::header::AUTHORIZATION;
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Request, StatusCode};
-use refquorum_cluster::{Error as ClusterError, WriterToken};
+use refquorum_cluster::Error as ClusterError;
 use refquorum_git::upload_pack::ProtocolVersion;
 use refquorum_transport::Body;
 use refquorum_types::RepositoryName;
 
-use crate::access::check_arriving_token;
 use crate::api::{audit, cluster, commits, contents, divergences, openapi, refs, repositories, tokens};
 use crate::body::RequestBody;
-use crate::call::{Call, Origin, RequestId, confirm_answer, parse_repository_name};
+use crate::call::{
+    Call, MAX_ATTEMPT_COUNT, Origin, REQUEST_ID_HEADER, RequestId, confirm_answer, parse_repository_name,
+};
 use crate::error::{Error, Result};
-use crate::metrics::RouteClass;
-use crate::node::Server;
-use crate::proxy::{forward_route, is_long_poll};
 use crate::read_batch::ReadBatch;
 use crate::response::{Response, TEXT_TYPE, build_error_response, build_ok_response, disable_keep_alive};
-use crate::route::{API_PREFIX, AdminRoute, PublicRoute, RepositoryRoute, Route, find_parameter};
+use crate::route::{
+    API_PREFIX, Access, AdminRoute, AdminScope, BodyUse, PublicRoute, RepositoryRoute, Route, RouteClass,
+    find_parameter,
+};
+use crate::route_proxy::{forward_route, is_long_poll};
 use crate::smart_http::{advertisement, fetch, get_protocol_version, push};
+use crate::state::Server;
 
-pub(crate) const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-request-id");
 /// Names the node in its response to `/servingz`. `deploy/nginx.conf` routes by it.
 const NODE_HEADER: HeaderName = HeaderName::from_static("refquorum-node");
-/// Bounds the attempts of a request whose repository keeps being renamed or deleted.
-pub(crate) const MAX_ATTEMPT_COUNT: usize = 3;
 /// An attempt can also fail without any wait, while the seat of this node moves.
 const LONG_POLL_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// How long a failed request may take to send the rest of its body before its connection is closed.
@@ -58,7 +58,7 @@ pub(crate) async fn handle_request(
     let known_route = route.as_ref().ok().copied();
     let (class, result) = match route {
         Ok(route) => {
-            (route.get_class(), serve_route(server, route, &head, &mut body, origin, request_id).await)
+            (route.get_spec().class, serve_route(server, route, &head, &mut body, origin, request_id).await)
         }
         Err(error) => (RouteClass::Other, Err(error)),
     };
@@ -90,21 +90,19 @@ async fn serve_route(
     request_id: RequestId,
 ) -> Result<Response> {
     let hop_count = if let Origin::Peer { hop_count } = origin { hop_count } else { 0 };
-    let checks_expiry = hop_count == 0;
-    let authenticate = async || {
-        admit_request(server, route, origin)?;
-        let claims = server.tokens.verify_header(head.headers.get(AUTHORIZATION))?;
-        check_arriving_token(server, &claims, checks_expiry).await.map(|()| claims)
-    };
-    let (claims, name) = match route {
-        Route::Public(route) => return serve_public_route(server, route),
-        Route::Admin(_) => (authenticate().await?, None),
-        Route::Repository(name, _) | Route::Push(name) => {
-            (authenticate().await?, Some(parse_repository_name(name)?))
-        }
-    };
+    if let Route::Public(route) = route {
+        return serve_public_route(server, route);
+    }
+    admit_request(server, route, origin)?;
+    let claims = server.tokens.verify_header(head.headers.get(AUTHORIZATION))?;
+    // Only the node that the client called checks the expiry, so that it can proxy an upload that began in time.
+    let credential = claims.build_credential();
+    let credential = if hop_count == 0 { credential } else { credential.skip_expiry_checks() };
+    server.cluster.context.check_arriving_credential(credential).await?;
+    let (spec, name) =
+        (route.get_spec(), route.get_repository_name().map(parse_repository_name).transpose()?);
     name.as_ref().map_or_else(|| claims.check_admin(), |name| claims.check_repository(name))?;
-    route.check_parameters(head.uri.query())?;
+    spec.parameters.check_query(head.uri.query())?;
     body.select_encoding(&head.headers)?;
     let is_read = route.is_read();
     let is_hot =
@@ -118,7 +116,7 @@ async fn serve_route(
         claims: &claims,
         request_id,
         hop_count,
-        checks_expiry,
+        credential,
         received_at: Instant::now(),
         body: Bytes::new(),
     };
@@ -139,10 +137,10 @@ async fn serve_route(
         }
         (result, _) => result?,
     };
-    if !route.has_body() && !call.body.is_empty() {
+    if spec.body == BodyUse::Empty && !call.body.is_empty() {
         Box::pin(call.check_empty_body()).await?;
     }
-    if route.is_write() || route.has_body() {
+    if route.is_write() || spec.body != BodyUse::Empty {
         call.check_arriving_token().await?;
     }
     if let (Origin::Client(connection), Route::Repository(_, RepositoryRoute::ReadRef { .. })) =
@@ -164,22 +162,21 @@ async fn serve_route(
 }
 
 async fn serve_call(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryName>) -> Result<Response> {
-    if let Route::Admin(route) = route {
+    if let Access::Admin(scope) = route.get_spec().access {
         call.check_token()?;
-        // The cluster status is the view of the called node.
-        if route != AdminRoute::DescribeCluster
+        if scope != AdminScope::CalledNode
             && let Err(ClusterError::Elsewhere(relays)) =
                 call.server.cluster.context.check_system_connectivity(call.hop_count)
         {
-            return Box::pin(forward_route(call, &relays, Route::Admin(route))).await;
+            return Box::pin(forward_route(call, &relays, route)).await;
         }
-        if route.uses_catalog()
+        if matches!(scope, AdminScope::Catalog(_))
             && let Err(ClusterError::Elsewhere(relays)) =
                 call.server.cluster.context.check_catalog_connectivity(call.hop_count)
         {
-            return Box::pin(forward_route(call, &relays, Route::Admin(route))).await;
+            return Box::pin(forward_route(call, &relays, route)).await;
         }
-        Box::pin(call.confirm_admin_token(route)).await?;
+        Box::pin(call.confirm_admin_token(scope)).await?;
     }
     let is_read = route.is_read();
     let (mut attempt_index, mut is_first_attempt) = (0, true);
@@ -190,11 +187,7 @@ async fn serve_call(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryNa
                 let is_batched = is_read && std::mem::take(&mut is_first_attempt);
                 serve_repository_route(call, name, route, is_batched).await
             }
-            (Route::Admin(route), _) => {
-                let token =
-                    WriterToken { id: call.claims.get_id(), expires_at: call.claims.get_expiry_time() };
-                token.authorize_writes(Box::pin(serve_admin_route(call, route))).await
-            }
+            (Route::Admin(route), _) => Box::pin(serve_admin_route(call, route)).await,
             _ => unreachable!("the other routes have returned"),
         };
         match result {
