@@ -55,8 +55,8 @@ impl ConfirmedRepository {
             attachment.as_ref().map_or_else(Vec::new, |_| pack.manifest.prerequisites.clone());
         let attached_entries = if attachment.is_some() { &pack.manifest.entries[..] } else { &[] };
         let attached_oids = attached_entries.iter().map(|entry| entry.oid).collect();
-        let pushed_pack =
-            self.repositories.transfer.pushed_packs.register_pack(&self.handle.id, &pack, new_oids)?;
+        let offer_pack = || self.repositories.transfer.offer_pushed_pack(&self.handle.id, &pack, new_oids);
+        let pushed_pack = attachment.is_none().then(offer_pack).transpose()?;
         let max_stored_size = self.get_settings().max_stored_size;
         let pin = self.insert_pack(pack, max_stored_size)?;
         let checked_size_limit = (size > 0).then_some(max_stored_size.unwrap_or(u64::MAX));
@@ -183,7 +183,11 @@ impl Update<'_> {
             return Ok(());
         }
         haves.extend(self.stored_pack.pushed_pack.iter().flat_map(|pack| &pack.prerequisites));
-        repositories.replicas.replicate_objects(handle, wants, haves, std::future::ready(true), &[]).await
+        let pack_id = self.stored_pack.pushed_pack.as_ref().map(|pack| pack.id);
+        repositories
+            .replicas
+            .replicate_objects(handle, wants, haves, pack_id, std::future::ready(true), &[])
+            .await
     }
 
     /// Copies the old and new values to a majority. No replica votes without them, and an update that no majority can store
@@ -197,6 +201,9 @@ impl Update<'_> {
         }
         let own_copy =
             async { self.repository.pin_retained_objects(&oids).await.is_ok_and(|pin| pin.is_complete()) };
-        repositories.replicas.replicate_objects(handle, oids.clone(), haves, own_copy, spare_nodes).await
+        repositories
+            .replicas
+            .replicate_objects(handle, oids.clone(), haves, None, own_copy, spare_nodes)
+            .await
     }
 }
