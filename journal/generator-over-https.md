@@ -12,7 +12,7 @@ A client handshake took about 0.85 ms of CPU time, on the thread that sends. A r
 | Connections for 250 ms are opened in advance | A stalled server still receives the offered load. |
 | Ten push threads instead of one, four read threads instead of two | A push's handshakes stay on its thread, because another thread would add wakeups to its latency. |
 | No P-384 key share | rustls generated one for every connection, and the server never chose it. |
-| `SCHED_FIFO` for lightly loaded sending threads | At nice -10, the read threads still waited 8.9 s for a core while they ran for 58 s. |
+| `SCHED_FIFO` for lightly loaded sending threads (removed; see below) | At nice -10, the read threads still waited 8.9 s for a core while they ran for 58 s. |
 | The check for a clone's commit keeps and hashes no other object | The checks took 36 CPU-s for about 22 clones: nearly every pack was decoded up to a late commit, not one in 16. |
 | Clones have constant intervals | Poisson arrivals gave 14 depth-1 and 4 blobless clones in one run of 20 s. That makes the nodes' CPU time vary between runs. |
 
@@ -22,16 +22,33 @@ The first four were measured only together, and so were the next two.
 | --- | --- | --- | --- | --- | --- | --- |
 | Small | 9690fd9 | 328 | 22 | 2,720 | 2.9 | 9 s with the next row |
 | Small | First four changes | 0.40 reads, 0.72 pushes | 16 | 3.9 | 3.6 | |
-| Small | Final, without `SCHED_FIFO` | 0.80, 0.77 | 18 | 4.7 | 3.6 | 9 s |
-| Small | Final | 1.14, 0.77 | 35 | 15 | 3.8 | 23 s |
+| Small | All changes except `SCHED_FIFO` | 0.80, 0.77 | 18 | 4.7 | 3.6 | 9 s |
+| Small | All changes | 1.14, 0.77 | 35 | 15 | 3.8 | 23 s |
 | 300,000 files, 1,000 commits | 9690fd9 | 102 | 44 | 375 | 4.8 | 57 s |
 | The same | First four changes | 1.9, 1.3; 1.6, 1.3 | 21; 21 | 8.7; 10 | 5.7; 5.8 | 40; 5 s |
 
-The single final run on the small repository is worse than the one without `SCHED_FIFO`, but its host was busier. Whether preemption by the generator slows the nodes is not settled.
+## `SCHED_FIFO` distorts the measurement
+
+The wrong guess was that a lower send lag always gives a more accurate latency. Ten pairs of 15 s runs on the small repository compared the generator of 1ca8a603 with the same binary whose `pthread_setschedparam` failed, which leaves nice -10. The order alternated, and each run had a new cluster. Each cell is nice -10 / `SCHED_FIFO`.
+
+| protocol | nodes | withheld in the pair, s | near push p99 | near push median | near read p99 | send lag p99 of reads | node cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| HTTPS | 1ca8a603 | 0.5 | 13.1 / 24.8 | 9.0 / 10.5 | 3.0 / 10.4 | 0.26 / 0.17 | 9.5 / 8.8 |
+| HTTPS | 9690fd9 | 4 | 13.5 / 22.5 | 9.3 / 10.1 | 3.3 / 9.1 | 0.32 / 0.17 | 9.7 / 8.8 |
+| HTTPS | 1ca8a603 | 22 | 27.1 / 22.8 | 9.7 / 9.9 | 11.2 / 9.2 | 2.81 / 0.17 | 9.9 / 9.0 |
+| HTTPS | 1ca8a603 | 56 | 16.0 / 43.0 | 9.4 / 10.9 | 4.5 / 30.0 | 0.59 / 2.19 | 9.8 / 9.4 |
+| HTTPS | 9690fd9 | 72 | 34.6 / 30.0 | 10.4 / 11.2 | 14.3 / 12.1 | 3.74 / 0.59 | 10.2 / 9.3 |
+| HTTPS | 9690fd9 | 78 | 15.5 / 68.6 | 9.9 / 13.3 | 4.4 / 54.3 | 0.77 / 7.62 | 10.0 / 9.4 |
+| HTTP | 9690fd9 | 16 | 18.2 / 20.0 | 6.9 / 7.5 | 6.7 / 8.1 | 1.21 / 0.17 | 9.2 / 8.5 |
+| HTTP | 9690fd9 | 38 | 22.4 / 20.5 | 7.3 / 7.7 | 10.9 / 8.9 | 3.21 / 0.18 | 9.4 / 8.6 |
+| HTTP | 1ca8a603 | 56 | 29.1 / 20.2 | 7.2 / 7.7 | 12.5 / 9.1 | 3.49 / 0.25 | 9.2 / 8.5 |
+| HTTP | 1ca8a603 | 64 | 33.8 / 22.7 | 7.7 / 7.7 | 16.1 / 9.6 | 4.45 / 0.82 | 9.4 / 8.8 |
+
+In the two pairs on a quiet host, `SCHED_FIFO` raised the push p99 by 67 and 89% and tripled the read p99, with no sign of that in the send lag. It raised the push median in nine pairs, and lowered the nodes' CPU time by 4 to 9% in all ten. The mechanism was not profiled. Nice -10 alone keeps the send lag under 1 ms on a quiet host (0.6 for pushes), so it was chosen. On a busy host its lag exceeds 1 ms and every p99 rises with it, so the report identifies such a run.
 
 ## The released server
 
-`bench --large --reuse DIR --warm-up 15s`, 30 s over HTTPS on a million commits, four runs, each after a restart of the nodes. No answer was wrong.
+`bench --large --reuse DIR --warm-up 15s`, 30 s over HTTPS on a million commits, four runs, each after a restart of the nodes. No answer was wrong. These runs predate the removal of `SCHED_FIFO`, so they are no baseline for later ones.
 
 | measure | runs |
 | --- | --- |
@@ -52,7 +69,7 @@ The single final run on the small repository is worse than the one without `SCHE
 | Requests that waited for a connection | 0.4%, 0.3%, 0.4%, 0.1% |
 | Withheld, s | 42, 30, 12, 2 |
 
-So the tail is the server's. It does not sustain one depth-1 clone per second: they accumulate, and longer runs will be worse. Few clones ended within the measured time, so the generator's cores exclude most of their checks.
+So the send lag does not explain the tail. The server does not sustain one depth-1 clone per second: they accumulate, and longer runs will be worse. Few clones ended within the measured time, so the generator's cores exclude most of their checks.
 
 ## Higher rates
 

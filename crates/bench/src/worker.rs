@@ -13,9 +13,6 @@ use futures_util::stream::FuturesUnordered;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use refquorum_storage::{ThreadPriority, set_thread_priority};
-use thread_priority::{
-    RealtimeThreadSchedulePolicy, ThreadSchedulePolicy, set_thread_priority_and_policy, thread_native_id,
-};
 
 use crate::client::{Endpoint, limit_duration};
 use crate::clock::{Schedule, Timer};
@@ -36,8 +33,6 @@ const BATCH_INTERVAL: Duration = Duration::from_micros(200);
 const FAR_CONNECTION_WEIGHT: usize = 3;
 /// An open loop starts with enough TLS connections for a server that does not answer for this long.
 const CONNECTION_RESERVE_SECONDS: f64 = 0.25;
-/// A group with fewer cores per thread could starve the nodes if it had a real-time priority.
-const MIN_CORES_PER_REAL_TIME_THREAD: usize = 3;
 
 /// A group of threads with the same job.
 #[derive(Clone, Copy)]
@@ -90,25 +85,14 @@ impl WorkerGroup {
             let thread_rate = rate / self.thread_count as f64;
             worker.open_reserve_connections(thread_rate).await;
             run.ready_worker_count.fetch_add(1, Ordering::Relaxed);
-            self.raise_thread_priority(thread_rate);
+            // Reduces the send lag that local nodes cause. `SCHED_FIFO` would raise their latency; see
+            // `journal/generator-over-https.md`.
+            set_thread_priority(ThreadPriority::High);
             let random = SmallRng::from_rng(&mut *worker.random.borrow_mut());
             let schedule = Schedule::new(Instant::now(), thread_rate, Some(random));
             worker.follow_schedule(schedule, is_stopping, |time| send_request(worker, time)).await
         };
         self.run_threads(run, send_requests).map(drop)
-    }
-
-    /// Keeps the nodes on this machine from delaying this thread, as they would not delay a remote client. It has
-    /// no effect without `CAP_SYS_NICE`. See `journal/generator-over-https.md`.
-    fn raise_thread_priority(self, thread_rate: f64) {
-        set_thread_priority(ThreadPriority::High);
-        let has_spare_cores =
-            self.thread_count * MIN_CORES_PER_REAL_TIME_THREAD <= crate::run::get_core_count();
-        if has_spare_cores && thread_rate < MIN_BATCHED_RATE {
-            let policy = ThreadSchedulePolicy::Realtime(RealtimeThreadSchedulePolicy::Fifo);
-            set_thread_priority_and_policy(thread_native_id(), thread_priority::ThreadPriority::Min, policy)
-                .ok();
-        }
     }
 
     /// Calls `send_request` at constant intervals until `is_stopping`, on each thread in turn.
