@@ -26,6 +26,7 @@ use crate::environment::{BlockingPool, Environment, Executor, PeerNetwork, TaskH
 use crate::membership::Membership;
 use crate::membership::relays::PeerConnectivity;
 use crate::replica_host::incomplete_replicas::IncompleteReplicas;
+use crate::retention::RunningClock;
 use crate::{Error, Result, StartError};
 
 pub(crate) const BALLOT_CEILING_KEY: &[u8] = b"ballot_ceiling";
@@ -70,6 +71,7 @@ pub struct NodeContext {
     pub(crate) cluster_clock: ClusterClock,
     /// See [`Self::set_token_keys`].
     pub(crate) key_fingerprints: ArcSwap<Vec<KeyFingerprint>>,
+    pub(crate) running_clock: RunningClock,
     pub(crate) counters: Counters,
     pub(crate) started_at: Instant,
     generation: u64,
@@ -86,6 +88,7 @@ impl NodeContext {
     ) -> Result<Arc<Self>, StartError> {
         let node_id = NodeId::from_name(&config.name);
         let membership = Membership::begin_run(&config, &*environment, &storage, node_id).await?;
+        let transport = membership.add_version_gate(transport, environment.clone());
         // The wall clock makes a repeated generation unlikely even on a disk that was restored unnoticed.
         let unix_time = environment
             .get_system_time()
@@ -100,6 +103,8 @@ impl NodeContext {
             memory_budget: MemoryBudget::new(config.limits.memory_budget),
             diverged_names: DivergedNames::load_stored(&storage)?,
             incomplete_replicas: IncompleteReplicas::load_stored(storage.clone())?,
+            cluster_clock: ClusterClock::load_stored(&storage)?,
+            running_clock: RunningClock::load_stored(&storage)?,
             config,
             node_id,
             environment,
@@ -107,7 +112,6 @@ impl NodeContext {
             transport,
             membership,
             peer_connectivity: PeerConnectivity::default(),
-            cluster_clock: ClusterClock::default(),
             log_progress: LogProgress::default(),
             key_fingerprints: ArcSwap::default(),
             counters: Counters::default(),
@@ -122,6 +126,11 @@ impl NodeContext {
             generation: self.generation,
             counter: self.sequence_counter.fetch_add(1, Ordering::Relaxed),
         }
+    }
+
+    /// Returns a sequence that exceeds all that are allocated, and none that is allocated later.
+    pub(crate) fn peek_sequence(&self) -> Sequence {
+        Sequence { generation: self.generation, counter: self.sequence_counter.load(Ordering::Relaxed) }
     }
 
     /// Returns the time of day, which may jump.

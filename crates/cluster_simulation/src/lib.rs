@@ -4,6 +4,7 @@
 //! storage on one thread in virtual time. One seed determines the requests, the faults, the operator's commands
 //! and the order of all tasks. The checker of `refquorum check` judges what the clients saw.
 
+mod clocks;
 mod coroutine;
 mod environment;
 mod episodes;
@@ -16,14 +17,16 @@ mod network;
 mod operator;
 mod random;
 mod recorder;
+mod retention_check;
 mod scenario;
 mod schedule;
 #[cfg(test)]
 mod sequences;
 mod simulation;
 mod statistics;
+mod token_check;
 mod workload;
 
 pub use mutations::MUTATIONS;
-pub use schedule::run_schedule;
+pub use schedule::{FIRST_CLOCK_SEED, run_schedule};
 pub use statistics::Statistics;

@@ -119,6 +119,8 @@ pub struct ClusterMap {
     pub lineage: Vec<u64>,
     /// The active version, which every voter obeys.
     pub cluster_version: ClusterVersion,
+    /// The disk format and the oldest peer protocol of a node with this map. At least `cluster_version`.
+    pub prepared_version: ClusterVersion,
     pub(crate) node_indexes: BTreeMap<NodeId, usize>,
     /// A node stores and forwards the map of a newer version unchanged.
     pub(crate) unknown_fields: UnknownFields,
@@ -146,7 +148,8 @@ impl ClusterMap {
             salvage_nodes: BTreeSet::new(),
             bypass_version: 0,
             lineage: Vec::new(),
-            cluster_version: ClusterVersion::NEWEST,
+            cluster_version: ClusterVersion::default(),
+            prepared_version: ClusterVersion::default(),
             node_indexes,
             unknown_fields: UnknownFields::default(),
         };

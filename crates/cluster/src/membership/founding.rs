@@ -180,7 +180,10 @@ impl MembershipDriver {
 
     async fn build_initial_map(&self) -> Result<ClusterMap, PlacementError> {
         let context = self.context.clone();
-        self.context.run_blocking(move || build_initial_map(&context.config)).await
+        let mut map = self.context.run_blocking(move || build_initial_map(&context.config)).await?;
+        let version = self.find_common_version(&map);
+        (map.prepared_version, map.cluster_version) = (version, version);
+        Ok(map)
     }
 
     async fn create_cluster(self: &Arc<Self>) -> RpcResult<()> {

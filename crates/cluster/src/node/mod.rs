@@ -1,5 +1,7 @@
 //! Connects the components of a node, and starts and stops them.
 
+#[cfg(test)]
+mod golden_tests;
 mod metrics;
 pub(crate) mod peer;
 
@@ -13,7 +15,7 @@ use refquorum_transport::{Credentials, Transport, TransportOptions};
 
 use self::peer::PeerEndpoint;
 use crate::anti_entropy::AntiEntropy;
-use crate::environment::{Environment, PeerNetwork, SystemEnvironment};
+use crate::environment::{Environment, PeerNetwork, SystemEnvironment, VmGeneration};
 use crate::membership::open_storage;
 use crate::object_transfer::ObjectTransfer;
 use crate::object_transfer::repair::RepairQueue;
@@ -65,7 +67,9 @@ pub(crate) fn read_credentials(config: &NodeConfig) -> Result<Credentials, Start
 impl Cluster {
     /// Opens the storage and connects to the peers. [`NodeContext::is_ready`] tells when the node votes.
     pub async fn start_node(config: NodeConfig) -> Result<Arc<Self>, StartError> {
-        let environment = Arc::new(SystemEnvironment::start_threads(config.worker_threads)?);
+        let vm_generation = VmGeneration::open_configured(config.vmclock_file.as_deref())?;
+        let mut environment = SystemEnvironment::start_threads(config.worker_threads)?;
+        environment.vm_generation = vm_generation;
         let options = TransportOptions {
             frame_runtime: Some(environment.frame_runtime.clone()),
             ..TransportOptions::new(
@@ -75,7 +79,7 @@ impl Cluster {
             )
         };
         let transport = Arc::new(Transport::bind_listener(options).await?);
-        Self::start_in_environment(config, environment, transport).await
+        Self::start_in_environment(config, Arc::new(environment), transport).await
     }
 
     /// Like [`Self::start_node`], with the given clock, threads and peers.
@@ -120,6 +124,7 @@ impl Cluster {
         cluster.context.transport.start_serving(Arc::new(PeerEndpoint(cluster.clone())));
         cluster.membership.start_tasks();
         cluster.context.spawn_task(cluster.context.clone().run_clock_measurements());
+        cluster.context.spawn_task(cluster.context.clone().run_running_time_log());
         cluster.transfer.start_tasks();
         cluster.anti_entropy.start_tasks();
         cluster.repositories.start_tasks();
@@ -135,6 +140,7 @@ impl Cluster {
     /// Closes the peer connections and checkpoints the storage. The process exits afterwards.
     pub async fn stop_node(&self) {
         self.context.transport.shutdown().await;
+        self.context.log_running_time();
         let storage = self.context.storage.clone();
         self.context.run_blocking(move || storage.close_storage()).await;
     }

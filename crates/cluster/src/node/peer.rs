@@ -30,6 +30,9 @@ struct Heartbeat {
     has_incomplete_replicas: bool,
 }
 
+#[cfg(test)]
+refquorum_golden::register_type!("heartbeat", Heartbeat);
+
 pub(crate) struct PeerEndpoint(pub Arc<Cluster>);
 
 impl PeerHandler for PeerEndpoint {
@@ -46,6 +49,7 @@ impl PeerHandler for PeerEndpoint {
 
     fn build_heartbeat(&self, receiver: NodeId) -> Bytes {
         let context = &self.0.context;
+        context.environment.exit_if_resumed();
         let heartbeat = Heartbeat {
             ballot_round: context.ballot_clock.get_round(),
             indexed_position: context.storage.get_indexed_position(),
@@ -81,6 +85,7 @@ impl PeerHandler for PeerEndpoint {
 
     fn handle_request(&self, caller: NodeId, request: Request<Body>) -> BoxFuture<'static, Response<Body>> {
         let cluster = self.0.clone();
+        cluster.context.environment.exit_if_resumed();
         if cluster.membership.is_foreign_caller(caller) {
             return Box::pin(async { build_response(Err("the caller belongs to another cluster".into())) });
         }
@@ -97,3 +102,5 @@ impl PeerHandler for PeerEndpoint {
 
 #[cfg(test)]
 mod mixed_version_tests;
+#[cfg(test)]
+mod upgrade_tests;

@@ -10,7 +10,7 @@ use super::ReplicaHost;
 use crate::NodeContext;
 use crate::repository::catalog::is_deletion_marker;
 use crate::repository::confirmed::{GUARD_NAME, LOCK_NAME};
-use crate::repository::history::HORIZON_NAME;
+use crate::repository::history::{HORIZON_NAME, VERSION_HORIZON_NAME};
 
 /// A write takes this multiple of its register's size, for the vote, the register and the history in log and index.
 const WRITE_AMPLIFICATION: u64 = 4;
@@ -40,7 +40,7 @@ impl RegisterChange {
     ) -> Self {
         let mut writes_horizon = false;
         writes.fold(Self::default(), |change, (name, value)| {
-            let is_horizon = name.as_str() == HORIZON_NAME;
+            let is_horizon = matches!(name.as_str(), HORIZON_NAME | VERSION_HORIZON_NAME);
             writes_horizon |= is_horizon;
             // The second write of a purge only orders it with the root.
             let is_purge = is_horizon || (writes_horizon && [&*GUARD_NAME, &*LOCK_NAME].contains(&name));

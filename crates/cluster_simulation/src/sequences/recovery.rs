@@ -5,7 +5,7 @@ use refquorum_cluster::Credential;
 
 impl Simulation {
     /// Restores `names` from their only images, and recovers their groups without the nodes that are cut off.
-    async fn recover_from_images(&self, names: &[&'static str], lost_names: &'static [&str]) {
+    pub(super) async fn recover_from_images(&self, names: &[&'static str], lost_names: &'static [&str]) {
         self.record_losses(&self.machines, true);
         self.apply_to_machines(names, |machine| machine.restore_random_image(Scope::DataDirectory));
         self.start_nodes(names);
@@ -89,7 +89,7 @@ fn source_whose_own_merge_fails_once_remains_an_input_of_the_recovery() {
         let oid = simulation.leave_last_push_on_east_1().await?;
         simulation.start_nodes(&["east-1"]);
         sleep(REACTION_TIME).await;
-        simulation.network.blocked_requests.lock().push((NodeId::from_name("east-1"), "/export-history"));
+        simulation.network.blocked_requests.lock().push((NodeId::from_name("east-1"), "/export-rows"));
         simulation.run_recovery("west-2", &[]).await;
         let has_skipped_repository = |status: &ClusterStatus| {
             find_node(status, "west-2")
