@@ -46,10 +46,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         }
     }
     if let Ok((claims, _)) = postcard::take_from_bytes::<Claims>(input) {
-        _ = (
-            claims.check_expiry(std::time::SystemTime::now()),
-            claims.get_write_scope().has_match("refs/heads/main"),
-        );
+        _ = (claims.build_credential(), claims.get_write_scope().has_match("refs/heads/main"));
     }
     _ = str::from_utf8(input).map(RefPattern::parse_str);
 });
