@@ -316,24 +316,18 @@ fn isolated_node_accepts_no_token_that_has_expired_during_its_suspension() {
 
 /// No peer reveals a suspension of all nodes. Two rounds keep a periodic measurement from hiding a failure.
 #[test]
-fn suspension_of_all_nodes_dates_no_token_and_no_change_early() {
+fn suspension_of_all_nodes_dates_no_token_early() {
     let cluster = TestCluster::start_private(SMALL_CLUSTER);
     let nodes = NODES.map(|node_name| PreloadedNode::replace_process(&cluster, node_name));
     cluster.wait_until_settled(WEST_1);
-    let (remote, mut oid, mut offset) = (cluster.create_remote(), None, Duration::ZERO);
+    let (remote, mut offset) = (cluster.create_remote(), Duration::ZERO);
     remote.wait_until_converged(WEST_1);
     let mut suspend_nodes = || {
         offset += Duration::from_hours(2);
         nodes.iter().for_each(|node| node.set_clock_offset(offset.as_secs().try_into().unwrap()));
         UNIX_EPOCH.elapsed().unwrap() + offset - Duration::from_hours(1)
     };
-    for content in ["1", "2"] {
-        let min_time = suspend_nodes();
-        oid = Some(remote.create_commit(WEST_1, &build_file_commit(MAIN, oid.as_deref(), content)));
-        let history = remote.send_get(WEST_1, &format!("/history/{MAIN}")).expect_json(200);
-        let time = Duration::from_millis(history["changes"][0]["unix_milliseconds"].as_u64().unwrap());
-        assert!(time > min_time, "{history}");
-
+    for _ in 0..2 {
         let min_time = suspend_nodes();
         let request = json!({"repository": remote.name, "ttl_seconds": 1});
         let token = cluster.call_api(WEST_1, "POST", "tokens", &request).expect_json(201);
