@@ -65,7 +65,7 @@ pub const MUTATIONS: &[Mutation] = &[
         name: "seat-copy-takes-the-history-of-one-source",
         expectation: Unsafe,
         substitutions: &[[
-            "cluster/seat_copy/history_copy",
+            "cluster/seat_copy/table_copy",
             "sources.iter().enumerate()",
             "sources.iter().enumerate().take(1)",
         ]],

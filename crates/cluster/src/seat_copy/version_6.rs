@@ -19,8 +19,10 @@ use crate::tables::{Row, RowRange, find_table};
 const MAX_RECEIPT_COUNT: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
-#[serde(transparent)]
-pub(crate) struct ExportHistory(ExportRows);
+pub(crate) struct ExportHistory {
+    role: SourceClaim,
+    ranges: Vec<RowRange>,
+}
 
 impl Rpc for ExportHistory {
     const PATH: &'static str = "/export-history";
@@ -29,7 +31,9 @@ impl Rpc for ExportHistory {
     type Response = ExportedRows;
 
     async fn execute(self, driver: &Arc<MembershipDriver>, caller: NodeId) -> RpcResult<ExportedRows> {
-        self.0.export_rows(driver, caller, MAX_SCANNED_ROW_COUNT).await
+        ExportRows { role: self.role, ranges: self.ranges }
+            .export_rows(driver, caller, MAX_SCANNED_ROW_COUNT)
+            .await
     }
 }
 
@@ -76,7 +80,9 @@ impl MembershipDriver {
         let range_count = request.ranges.iter().take_while(|range| range.prefix.starts_with(prefix)).count();
         request.ranges.truncate(range_count);
         match prefix {
-            HISTORY_PREFIX => Ok(self.call_node(node, ExportHistory(request)).await?),
+            HISTORY_PREFIX => {
+                Ok(self.call_node(node, ExportHistory { role: request.role, ranges: request.ranges }).await?)
+            }
             RECEIPT_ENTRY_PREFIX => {
                 let ranges = request.ranges.iter().map(convert_receipt_range).collect();
                 let pages = self.call_node(node, ExportReceipts { role: request.role, ranges }).await?;
