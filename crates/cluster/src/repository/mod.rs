@@ -13,6 +13,7 @@ pub(crate) mod receipt_archive;
 mod receipt_expiry;
 pub(crate) mod receipts;
 mod snapshot;
+mod transfer;
 mod unshallowed_commits;
 mod update;
 
