@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use refquorum_types::{GroupId, NodeId};
+use refquorum_types::{ClusterVersion, GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Declaration, GroupSet, Mark, SYSTEM_GROUP, View};
+use crate::{Declaration, GroupSet, Mark, SYSTEM_GROUP, Versions, View};
 
 /// The membership part of a heartbeat.
 #[derive(Serialize, Deserialize)]
@@ -30,6 +30,11 @@ pub struct Report {
     /// The hash of the receiver's seats in the sender's map.
     #[serde(with = "refquorum_types::added_field")]
     receiver_seat_hash: u64,
+    /// The highest cluster version that the sender's binary supports.
+    #[serde(with = "refquorum_types::added_field")]
+    pub supported_version: ClusterVersion,
+    #[serde(with = "refquorum_types::added_field")]
+    pub versions: Versions,
 }
 
 impl Report {
@@ -83,14 +88,19 @@ impl View {
             receiver_mark,
             lineage: self.state.map.as_ref().map(|map| map.lineage.clone()).unwrap_or_default(),
             receiver_seat_hash: self.get_seat_hash(receiver),
+            supported_version: ClusterVersion::NEWEST,
+            versions: self.state.get_versions(),
         }
     }
 
-    /// Returns whether a reachable peer has a later map in which this node has other seats, or other occupancies of them.
+    /// Returns whether a reachable peer has a later map in which this node has other seats, or other occupancies of them,
+    /// or which has activated a version that this node has not prepared.
     pub fn has_outdated_seats(&self, peers: &impl PeerObserver) -> bool {
         let (version, own_hash) = (self.state.get_map_version(), self.get_seat_hash(self.node_id));
-        let is_later =
-            |report: &Report| report.map_version > version && report.receiver_seat_hash != own_hash;
+        let is_later = |report: &Report| {
+            (report.map_version > version && report.receiver_seat_hash != own_hash)
+                || report.versions.active > self.state.get_versions().prepared
+        };
         self.state.map.iter().flat_map(|map| &map.nodes).any(|node| peers.test_peer(node.id, is_later))
     }
 
@@ -105,6 +115,7 @@ impl View {
         {
             ReportClass::RolledBack { mark: *mark }
         } else if report.map_version > state.get_map_version()
+            || report.versions > state.get_versions()
             || report.revocation_version > state.revocations.version
             || state.lacks_declarations(&report.declarations)
         {

@@ -9,6 +9,7 @@ mod recovery;
 mod renames;
 mod retention;
 mod seats;
+pub mod upgrade;
 
 use std::rc::Rc;
 use std::time::Duration;

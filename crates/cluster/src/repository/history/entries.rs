@@ -55,6 +55,9 @@ struct FirstReleaseEntry {
     observed_at: RunningTime,
 }
 
+#[cfg(test)]
+refquorum_golden::register_type!("first-release-history-entry", FirstReleaseEntry);
+
 /// The value of a key with [`KEY_SUFFIX`].
 #[derive(Serialize, Deserialize)]
 struct StoredEntry {
@@ -73,6 +76,9 @@ struct StoredEntry {
     #[serde(with = "refquorum_types::added_field")]
     recovery_epoch: Option<Epoch>,
 }
+
+#[cfg(test)]
+refquorum_golden::register_type!("history-entry", StoredEntry);
 
 impl HistoryEntry {
     pub fn new(version: u64, oid: Option<ObjectId>, cause: ReplacementCause, time: SystemTime) -> Self {
