@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use crate::{NodeContext, Result};
+use refquorum_types::ClusterVersion;
+
+use crate::{Error, NodeContext, Result};
 
 impl NodeContext {
     /// Returns whether this node may date a change.
@@ -11,18 +13,31 @@ impl NodeContext {
         self.uses_running_time() || self.has_cluster_time()
     }
 
-    /// Returns the time of day by which dates expire. From version 7 on, it precedes all dates.
+    /// Returns false once version 7 is prepared, because a peer on which it is active relies on the retained data.
+    pub(crate) fn deletes_by_date(&self) -> bool {
+        !self.has_prepared_version(ClusterVersion::V7) && !self.uses_running_time()
+    }
+
+    /// Rejects a purge by dates unless [`Self::deletes_by_date`] holds.
+    pub(crate) fn check_purge_by_date(&self) -> Result<()> {
+        if self.deletes_by_date() {
+            return Ok(());
+        }
+        self.require_version(ClusterVersion::V7, "during an upgrade, a collection with a retention above 0")?;
+        Err(Error::NoQuorum("the cluster version has changed during the collection".into()))
+    }
+
+    /// Returns the time of day by which dates expire. Once version 7 is prepared, it precedes all dates.
     pub(crate) fn get_expiry_date(&self) -> SystemTime {
-        if self.uses_running_time() { SystemTime::UNIX_EPOCH } else { self.get_confirmed_time() }
+        if self.deletes_by_date() { self.get_confirmed_time() } else { SystemTime::UNIX_EPOCH }
     }
 
     /// Like [`Self::get_expiry_date`], but in version 6 it first waits for the cluster time.
     pub(crate) async fn require_expiry_date(self: &Arc<Self>) -> Result<SystemTime> {
-        if self.uses_running_time() {
-            Ok(SystemTime::UNIX_EPOCH)
-        } else {
-            self.require_confirmed_time().await
+        if !self.uses_running_time() {
+            self.require_cluster_time().await?;
         }
+        Ok(self.get_expiry_date())
     }
 
     /// Converts the end of the retention that began at the cluster time `start_date` to the local clock.

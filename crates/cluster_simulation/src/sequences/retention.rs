@@ -5,10 +5,10 @@ use refquorum_cluster::{Credential, Error};
 use super::*;
 
 const RETENTION: Duration = Duration::from_secs(120);
-const DELETED_REPOSITORY: &str = "simulation/deleted";
+pub(super) const DELETED_REPOSITORY: &str = "simulation/deleted";
 
 impl Simulation {
-    async fn collect_with_retention(
+    pub(super) async fn collect_with_retention(
         &self,
         node: &str,
         retention: Option<Duration>,

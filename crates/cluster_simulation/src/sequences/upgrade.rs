@@ -2,9 +2,12 @@
 
 use std::cell::Cell;
 
+use refquorum_cluster::Error;
 use refquorum_types::ClusterVersion;
 
+use super::retention::DELETED_REPOSITORY;
 use super::*;
+use crate::clocks::set_clock_offset;
 use crate::executor::{CONTROL_PROCESS, spawn_task};
 use crate::random::sample_range;
 
@@ -33,6 +36,16 @@ async fn read_versions(machine: &Machine) -> Option<(bool, bool)> {
 }
 
 impl Simulation {
+    /// Starts an upgrade, and returns once east-1 has version 7 prepared.
+    async fn prepare_upgrade(&self) {
+        let machine = self.get_machine("east-1").clone();
+        spawn_task(CONTROL_PROCESS, async move { _ = upgrade_cluster(&machine).await });
+        while read_versions(self.get_machine("east-1")).await == Some((false, false)) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert_eq!(read_versions(self.get_machine("east-1")).await, Some((true, false)));
+    }
+
     async fn wait_for_activation(&self) -> Result<(), Violation> {
         for name in FOUNDER_NAMES {
             self.wait_for_status(name, "7 is active", |status| status.cluster_version == ClusterVersion::V7)
@@ -71,15 +84,45 @@ fn completes_a_prepared_upgrade_after_a_power_loss() {
     FOUNDING_VERSION.set(ClusterVersion::V6);
     run_sequence(&[], 2, async |simulation| {
         simulation.push_commit("east-1", REPOSITORY, false).await?;
-        let machine = simulation.get_machine("east-1").clone();
-        spawn_task(CONTROL_PROCESS, async move { _ = upgrade_cluster(&machine).await });
-        while read_versions(simulation.get_machine("east-1")).await == Some((false, false)) {
-            sleep(Duration::from_millis(1)).await;
-        }
-        assert_eq!(read_versions(simulation.get_machine("east-1")).await, Some((true, false)));
+        simulation.prepare_upgrade().await;
         simulation.apply_to_machines(&FOUNDER_NAMES, Machine::cut_power);
         simulation.start_nodes(&FOUNDER_NAMES);
         simulation.wait_for_activation().await
+    });
+}
+
+#[test]
+fn prepared_node_deletes_nothing_by_the_time_of_day() {
+    FOUNDING_VERSION.set(ClusterVersion::V6);
+    run_sequence(&[], 1, async |simulation| {
+        let oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
+        simulation.push_commit("east-1", REPOSITORY, true).await?;
+        simulation.create_repository("east-1", DELETED_REPOSITORY).await?;
+        simulation.send_request("east-1", DELETED_REPOSITORY, Request::DeleteRepository).await?;
+        simulation.prepare_upgrade().await;
+        // The activation waits for the confirmation of the stopped node.
+        let running_names = &FOUNDER_NAMES[..4];
+        simulation.apply_to_machines(&FOUNDER_NAMES, Machine::kill_process);
+        simulation.start_nodes(running_names);
+        sleep(REACTION_TIME).await;
+        running_names.iter().for_each(|name| set_clock_offset(name, 2 * LONG_RETENTION));
+        sleep(2 * REACTION_TIME).await;
+        for name in running_names {
+            assert_eq!(read_versions(simulation.get_machine(name)).await, Some((true, false)));
+            assert_eq!(simulation.collect_with_retention(name, None).await.unwrap(), 0, "name={name}");
+        }
+        for retention in [Duration::from_hours(1), LONG_RETENTION] {
+            let result = simulation.collect_with_retention("east-1", Some(retention)).await;
+            assert!(matches!(result, Err(Error::UpgradeRequired { .. })), "result={result:?}");
+        }
+        for (repository, request) in [
+            (REPOSITORY, Request::Fetch { ref_name: REF_NAMES[0].into(), oid }),
+            (DELETED_REPOSITORY, Request::UndeleteRepository),
+        ] {
+            let response = simulation.send_request("east-1", repository, request).await?;
+            assert!(response.is_success(), "repository={repository}, response={response:?}");
+        }
+        Ok(())
     });
 }
 

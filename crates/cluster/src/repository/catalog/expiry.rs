@@ -33,7 +33,7 @@ pub(crate) fn read_expiry_time(
     context: &NodeContext,
     repository: &RepositoryId,
 ) -> io::Result<Option<SystemTime>> {
-    if !context.uses_running_time() {
+    if context.deletes_by_date() {
         return version_6::read_expiry_time(context, repository);
     }
     let root = read_stored_value(&context.storage, repository, &ROOT_NAME)?.filter(is_retained_root);

@@ -310,9 +310,9 @@ impl EarliestStart {
 
     /// Returns the due time of the next collection, or `None` without entries.
     pub fn compute_due_time(&self, context: &NodeContext) -> Option<SystemTime> {
-        self.0.map(|(observed_at, date)| match context.uses_running_time() {
-            true => context.compute_due_time(observed_at),
-            false => context.compute_due_time_from_date(date),
+        self.0.map(|(observed_at, date)| match context.deletes_by_date() {
+            true => context.compute_due_time_from_date(date),
+            false => context.compute_due_time(observed_at),
         })
     }
 }

@@ -185,10 +185,10 @@ impl ConfirmedRepository {
     /// `retention` ago, and with `is_erasure` complete an erasure. Returns whether it has purged the history.
     pub(crate) async fn purge_history(&self, retention: Option<Duration>, is_erasure: bool) -> Result<bool> {
         let (context, replicas) = (&self.repositories.context, &self.repositories.replicas);
-        let (uses_running_time, max_retention) = (context.uses_running_time(), context.config.retention);
+        let max_retention = context.config.retention;
         // An observed age can be far below the real one, so the regular expiry does not cover a longer retention either.
         let retention = retention.filter(|retention| {
-            *retention < max_retention || (uses_running_time && !max_retention.is_zero())
+            *retention < max_retention || (!context.deletes_by_date() && !max_retention.is_zero())
         });
         if retention.is_some() {
             // Every Prepare that follows the new horizon then finds the earlier updates applied.
@@ -208,11 +208,13 @@ impl ConfirmedRepository {
             min_horizon = min_horizon.advance_purge_count(group.epoch);
         } else if let Some(retention) = retention {
             context.measure_clocks().await;
-            if uses_running_time {
+            if context.uses_running_time() {
                 let result = self.purge_old_entries(retention, &mut is_purged).await;
                 result.map_err(|error| convert_error(error, is_purged))?;
             } else {
-                min_horizon = min_horizon.advance_times(context.require_confirmed_time().await?, retention);
+                let now = context.require_confirmed_time().await?;
+                context.check_purge_by_date()?;
+                min_horizon = min_horizon.advance_times(now, retention);
             }
         }
         self.raise_horizon(min_horizon, is_erasure).await.map_err(|error| convert_error(error, is_purged))?;

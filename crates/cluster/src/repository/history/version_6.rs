@@ -57,9 +57,9 @@ impl Rpc for FindAbsentEntries {
 }
 
 impl HistoryEntry {
-    /// Returns false from cluster version 7 on.
+    /// Returns false once cluster version 7 is prepared.
     pub fn is_expired_by_date(&self, context: &NodeContext, retention: Duration) -> bool {
-        !context.uses_running_time()
+        context.deletes_by_date()
             && is_expired(self.get_retention_start(), context.get_confirmed_time(), retention)
     }
 

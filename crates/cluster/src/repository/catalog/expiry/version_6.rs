@@ -58,7 +58,7 @@ impl Rpc for CheckExpiry {
     async fn execute(self, repositories: &Arc<Repositories>, _caller: NodeId) -> RpcResult<bool> {
         let context = &repositories.context;
         Ok(read_local_deletion(&context.storage, &self.repository)?.is_some_and(|deletion| {
-            !context.uses_running_time()
+            context.deletes_by_date()
                 && deletion.undelete_count == self.undelete_count
                 && deletion.applied_at + context.config.retention <= context.get_system_time()
         }))
