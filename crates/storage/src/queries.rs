@@ -159,6 +159,18 @@ impl Storage {
         Ok(collections)
     }
 
+    /// Lists up to `limit` repositories whose collections are due at `min_due_time` or later.
+    pub fn list_collections_from(
+        &self,
+        min_due_time: SystemTime,
+        limit: usize,
+    ) -> io::Result<Vec<RepositoryId>> {
+        let start_after = Key::new(Table::DueQueue).add_number(to_unix_ms(min_due_time));
+        let prefix = Key::new(Table::DueQueue);
+        let items = self.engine.index.scan_prefix(&prefix, Some(&start_after[..])).take(limit);
+        items.map(|item| decode_repository(&item?.0[start_after.len()..])).collect()
+    }
+
     pub fn get_object_usage(&self, repository: &RepositoryId) -> io::Result<ObjectUsage> {
         Ok(self.engine.index.get_object_usage(repository)?.add_tiers(1))
     }

@@ -37,6 +37,8 @@ const MIN_OVERDUE_TIME: Duration = Duration::from_secs(10);
 /// For this long, each poll attempts a due expiry. Afterwards a collection reschedules it, because the other replicas
 /// may have begun to measure the retention days later.
 const EXPIRY_POLL_DURATION: Duration = Duration::from_secs(30);
+/// A due time may exceed the end of a retention that starts now by this much before it is corrected.
+const MAX_DUE_TIME_ERROR: Duration = Duration::from_hours(1);
 /// How long an exhaustive collection waits for the requests that use unreachable objects.
 pub(crate) const PIN_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -220,6 +222,9 @@ impl Collector {
                 (self.clone(), object_counts.clone(), cursor.take());
             let list_collections = move || {
                 let storage = &collector.context.storage;
+                if object_counts.contains(&0) {
+                    collector.limit_due_times()?;
+                }
                 let mut page = storage.list_due_collections(
                     collector.context.get_system_time(),
                     start_after.as_ref(),
@@ -251,6 +256,17 @@ impl Collector {
                 tokio::time::sleep(MAX_PAUSE.min(started_at.elapsed() * PAUSE_FACTOR)).await;
             }
         }
+    }
+
+    /// Reschedules the collections that were scheduled while the time of day was ahead, for one retention from now.
+    fn limit_due_times(&self) -> io::Result<()> {
+        let due_time = self.context.get_system_time() + self.context.config.retention;
+        for repository in
+            self.context.storage.list_collections_from(due_time + MAX_DUE_TIME_ERROR, PAGE_SIZE)?
+        {
+            self.schedule_collection(&repository, due_time);
+        }
+        Ok(())
     }
 
     async fn run_background_collection(

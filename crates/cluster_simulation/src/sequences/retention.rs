@@ -3,8 +3,12 @@
 use refquorum_cluster::{Credential, Error};
 
 use super::*;
+use crate::clocks::set_clock_offset;
+use crate::executor::{CONTROL_PROCESS, spawn_task};
+use crate::random::choose_item;
 
 const RETENTION: Duration = Duration::from_secs(120);
+const SCHEDULE_COUNT: u64 = 24;
 pub(super) const DELETED_REPOSITORY: &str = "simulation/deleted";
 
 impl Simulation {
@@ -79,4 +83,45 @@ fn ages_accumulate_across_reboots_and_exclude_the_downtime() {
         assert!(!simulation.is_retained(&oid).await?);
         Ok(())
     });
+}
+
+#[test]
+fn repository_expires_after_a_collection_during_a_clock_jump() {
+    run_sequence_with_retention(&[], 1, RETENTION, async |simulation| {
+        // The check of the history knows no expiry of a deleted repository.
+        simulation.recorder.borrow_mut().end_period();
+        simulation.create_repository("east-1", DELETED_REPOSITORY).await?;
+        simulation.send_request("east-1", DELETED_REPOSITORY, Request::DeleteRepository).await?;
+        for (offset, duration) in
+            [(Duration::from_hours(400 * 24), REACTION_TIME), (Duration::ZERO, RETENTION + REACTION_TIME)]
+        {
+            FOUNDER_NAMES.into_iter().for_each(|name| set_clock_offset(name, offset));
+            sleep(duration).await;
+        }
+        let response =
+            simulation.send_request("east-1", DELETED_REPOSITORY, Request::UndeleteRepository).await?;
+        assert!(!response.is_success(), "response={response:?}");
+        Ok(())
+    });
+}
+
+/// No entry reaches the retention of these purges, but each makes the replicas delete orphaned entries of any age.
+#[test]
+fn purges_during_random_faults_delete_no_retained_entry() {
+    for seed in 0..SCHEDULE_COUNT {
+        let create_scenario = || Scenario { retention: LONG_RETENTION, ..Scenario::generate_scenario() };
+        let run_steps = async |simulation: &Rc<Simulation>| {
+            let operator = simulation.clone();
+            spawn_task(CONTROL_PROCESS, async move {
+                loop {
+                    let node = choose_item(&operator.scenario.node_names);
+                    operator.collect_with_retention(node, Some(LONG_RETENTION)).await.ok();
+                    sleep(Duration::from_millis(500)).await;
+                }
+            });
+            simulation.run_steps().await
+        };
+        let result = run_simulation(seed, std::env::var_os("RUST_LOG").is_some(), create_scenario, run_steps);
+        assert_eq!(result.err().map(|violation| violation.0), None, "seed={seed}");
+    }
 }
