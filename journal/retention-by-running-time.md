@@ -42,7 +42,7 @@ An age starts some milliseconds after the date of its change, and omits each res
 ## Review
 
 - A prepared node still deleted by date, although a peer may already be active. It now deletes nothing, and refuses a purge with a retention above 0.
-- The queue of collections follows the time of day. A collection during a jump of 400 days scheduled the next one 400 days late, so a deleted repository stayed. Each poll now
+- The queue of collections follows the time of day. A collection during a jump of 400 days scheduled the next one 400 days late, so an idle repository kept its replaced values. Each poll now
   moves such a due time to one retention from now. A queue in running time would be exact, but needs a migration of the stored one.
 - No random schedule had a purge with a retention above 0, which alone enables the deletion of young orphaned entries. One test now adds those purges.
 - The fallback values are no derived table. No other replica has, lists or copies them, so they expire by the local age.

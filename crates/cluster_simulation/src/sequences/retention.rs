@@ -8,7 +8,6 @@ use crate::executor::{CONTROL_PROCESS, spawn_task};
 use crate::random::choose_item;
 
 const RETENTION: Duration = Duration::from_secs(120);
-const SCHEDULE_COUNT: u64 = 24;
 pub(super) const DELETED_REPOSITORY: &str = "simulation/deleted";
 
 impl Simulation {
@@ -86,21 +85,22 @@ fn ages_accumulate_across_reboots_and_exclude_the_downtime() {
 }
 
 #[test]
-fn repository_expires_after_a_collection_during_a_clock_jump() {
+fn value_expires_after_a_collection_during_a_clock_jump() {
     run_sequence_with_retention(&[], 1, RETENTION, async |simulation| {
-        // The check of the history knows no expiry of a deleted repository.
+        // The check of the history knows only purges with a retention of 0.
         simulation.recorder.borrow_mut().end_period();
-        simulation.create_repository("east-1", DELETED_REPOSITORY).await?;
-        simulation.send_request("east-1", DELETED_REPOSITORY, Request::DeleteRepository).await?;
-        for (offset, duration) in
-            [(Duration::from_hours(400 * 24), REACTION_TIME), (Duration::ZERO, RETENTION + REACTION_TIME)]
-        {
+        let oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
+        simulation.push_commit("east-1", REPOSITORY, true).await?;
+        for (offset, duration, expected) in [
+            (Duration::from_hours(400 * 24), REACTION_TIME, true),
+            (Duration::ZERO, RETENTION + 3 * REACTION_TIME, false),
+        ] {
             FOUNDER_NAMES.into_iter().for_each(|name| set_clock_offset(name, offset));
             sleep(duration).await;
+            let fetch = Request::Fetch { ref_name: REF_NAMES[0].into(), oid: oid.clone() };
+            let response = simulation.send_request("west-2", REPOSITORY, fetch).await?;
+            assert_eq!(response.is_success(), expected, "offset={offset:?}, response={response:?}");
         }
-        let response =
-            simulation.send_request("east-1", DELETED_REPOSITORY, Request::UndeleteRepository).await?;
-        assert!(!response.is_success(), "response={response:?}");
         Ok(())
     });
 }
@@ -108,7 +108,7 @@ fn repository_expires_after_a_collection_during_a_clock_jump() {
 /// No entry reaches the retention of these purges, but each makes the replicas delete orphaned entries of any age.
 #[test]
 fn purges_during_random_faults_delete_no_retained_entry() {
-    for seed in 0..SCHEDULE_COUNT {
+    for seed in 0..SEED_COUNT {
         let create_scenario = || Scenario { retention: LONG_RETENTION, ..Scenario::generate_scenario() };
         let run_steps = async |simulation: &Rc<Simulation>| {
             let operator = simulation.clone();
