@@ -32,6 +32,7 @@ mod test_network;
 #[cfg(test)]
 mod test_node;
 
+pub use cluster_clock::ExpiryRule;
 pub use context::NodeContext;
 pub use credential::Credential;
 pub use divergence::{

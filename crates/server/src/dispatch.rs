@@ -27,6 +27,7 @@ use crate::route::{
 use crate::route_proxy::{forward_route, is_long_poll};
 use crate::smart_http::{advertisement, fetch, get_protocol_version, push};
 use crate::state::Server;
+use crate::token_expiry::select_expiry_rule;
 
 /// Names the node in its response to `/servingz`. `deploy/nginx.conf` routes by it.
 const NODE_HEADER: HeaderName = HeaderName::from_static("refquorum-node");
@@ -95,9 +96,8 @@ async fn serve_route(
     }
     admit_request(server, route, origin)?;
     let claims = server.tokens.verify_header(head.headers.get(AUTHORIZATION))?;
-    // Only the node that the client called checks the expiry, so that it can proxy an upload that began in time.
-    let credential = claims.build_credential();
-    let credential = if hop_count == 0 { credential } else { credential.skip_expiry_checks() };
+    let expiry_rule = select_expiry_rule(&server.cluster.context, route, &claims, &head.headers, hop_count);
+    let credential = claims.build_credential().with_expiry_rule(expiry_rule);
     server.cluster.context.check_arriving_credential(credential).await?;
     let (spec, name) =
         (route.get_spec(), route.get_repository_name().map(parse_repository_name).transpose()?);
@@ -157,7 +157,7 @@ async fn serve_route(
         // A write that may have had an effect keeps its outcome.
         result if route.is_write() && !result.as_ref().is_err_and(Error::is_rejection) => result,
         // The barrier of the request has made the revocation list current. An error may reveal something too.
-        result => call.check_arriving_token().await.and(result),
+        result => call.check_token_for_result(route, &result).await.and(result),
     }
 }
 

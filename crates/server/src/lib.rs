@@ -27,6 +27,7 @@ mod state;
 mod task_queue;
 mod tls;
 mod token;
+mod token_expiry;
 
 pub use error::NodeError;
 pub use node::run_node;
