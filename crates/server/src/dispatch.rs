@@ -18,6 +18,7 @@ use crate::call::{
     Call, MAX_ATTEMPT_COUNT, Origin, REQUEST_ID_HEADER, RequestId, confirm_answer, parse_repository_name,
 };
 use crate::error::{Error, Result};
+use crate::idempotency::convert_refusal;
 use crate::read_batch::ReadBatch;
 use crate::response::{Response, TEXT_TYPE, build_error_response, build_ok_response, disable_keep_alive};
 use crate::route::{
@@ -67,6 +68,11 @@ pub(crate) async fn handle_request(
         error.log_error(request_id.as_str());
         build_error_response(&error, head.uri.path().starts_with(API_PREFIX))
     });
+    if let (StatusCode::SERVICE_UNAVAILABLE, Origin::Client(_), Some(route)) =
+        (response.status(), origin, known_route)
+    {
+        response = Box::pin(convert_refusal(server, route, &head, &mut body, response)).await;
+    }
     if !body.is_finished() && !Box::pin(body.discard_rest(DISCARD_TIMEOUT)).await {
         disable_keep_alive(&mut response);
     }
@@ -137,6 +143,7 @@ async fn serve_route(
         }
         (result, _) => result?,
     };
+    body.content = route.accepts_idempotency_key().then(|| call.body.clone());
     if spec.body == BodyUse::Empty && !call.body.is_empty() {
         Box::pin(call.check_empty_body()).await?;
     }
