@@ -3,12 +3,15 @@
 use refquorum_cluster::{Credential, Error};
 
 use super::*;
+use crate::clocks::set_clock_offset;
+use crate::executor::{CONTROL_PROCESS, spawn_task};
+use crate::random::choose_item;
 
 const RETENTION: Duration = Duration::from_secs(120);
-const DELETED_REPOSITORY: &str = "simulation/deleted";
+pub(super) const DELETED_REPOSITORY: &str = "simulation/deleted";
 
 impl Simulation {
-    async fn collect_with_retention(
+    pub(super) async fn collect_with_retention(
         &self,
         node: &str,
         retention: Option<Duration>,
@@ -79,4 +82,46 @@ fn ages_accumulate_across_reboots_and_exclude_the_downtime() {
         assert!(!simulation.is_retained(&oid).await?);
         Ok(())
     });
+}
+
+#[test]
+fn value_expires_after_a_collection_during_a_clock_jump() {
+    run_sequence_with_retention(&[], 1, RETENTION, async |simulation| {
+        // The check of the history knows only purges with a retention of 0.
+        simulation.recorder.borrow_mut().end_period();
+        let oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
+        simulation.push_commit("east-1", REPOSITORY, true).await?;
+        for (offset, duration, expected) in [
+            (Duration::from_hours(400 * 24), REACTION_TIME, true),
+            (Duration::ZERO, RETENTION + 3 * REACTION_TIME, false),
+        ] {
+            FOUNDER_NAMES.into_iter().for_each(|name| set_clock_offset(name, offset));
+            sleep(duration).await;
+            let fetch = Request::Fetch { ref_name: REF_NAMES[0].into(), oid: oid.clone() };
+            let response = simulation.send_request("west-2", REPOSITORY, fetch).await?;
+            assert_eq!(response.is_success(), expected, "offset={offset:?}, response={response:?}");
+        }
+        Ok(())
+    });
+}
+
+/// No entry reaches the retention of these purges, but each makes the replicas delete orphaned entries of any age.
+#[test]
+fn purges_during_random_faults_delete_no_retained_entry() {
+    for seed in 0..SEED_COUNT {
+        let create_scenario = || Scenario { retention: LONG_RETENTION, ..Scenario::generate_scenario() };
+        let run_steps = async |simulation: &Rc<Simulation>| {
+            let operator = simulation.clone();
+            spawn_task(CONTROL_PROCESS, async move {
+                loop {
+                    let node = choose_item(&operator.scenario.node_names);
+                    operator.collect_with_retention(node, Some(LONG_RETENTION)).await.ok();
+                    sleep(Duration::from_millis(500)).await;
+                }
+            });
+            simulation.run_steps().await
+        };
+        let result = run_simulation(seed, std::env::var_os("RUST_LOG").is_some(), create_scenario, run_steps);
+        assert_eq!(result.err().map(|violation| violation.0), None, "seed={seed}");
+    }
 }
