@@ -38,7 +38,9 @@ fn unfinished_import_is_not_exported_even_after_a_rename_and_an_undeletion() {
         cluster.run_admin(&format!("repo {line}"));
     }
     assert_eq!(read_settings(&cluster.open_remote("marked/a")), json!(["main", null, "importing"]));
+    assert_contains(&cluster.run_admin("repo show marked/a"), ", transfer_state importing\n");
     expect_success(&mut create_import(&cluster, "marked/a", local.get_path()));
+    assert!(!cluster.run_admin("repo show marked/a").contains("transfer_state"));
     let mut export = create_repo_command(&cluster, &directory, "export . marked");
     expect_success(&mut export);
 

@@ -191,9 +191,13 @@ fn show_repository(client: &Client, output: Output, name: &RepositoryName) -> Re
     });
     let table = format_table(["NODE", "SITE", "STATE", "REF DIGEST"], rows);
     let format = object_format.as_str();
+    let state = value["transfer_state"].as_str().map(|state| format!(", transfer_state {state}"));
     output.print_result(
         &value,
-        format_args!("{name}: default branch {default_branch}, {format}{sizes}\n\n{table}"),
+        format_args!(
+            "{name}: default branch {default_branch}, {format}{sizes}{}\n\n{table}",
+            state.unwrap_or_default()
+        ),
     )
 }
 
