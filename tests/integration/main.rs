@@ -32,6 +32,7 @@ mod fetch;
 mod follow_tags;
 mod git_differential;
 mod git_limits;
+mod git_messages;
 mod guarantees;
 mod harness;
 mod history;

@@ -74,9 +74,9 @@ fn answers_fetches_that_git_does_not_send() {
         (0, format!("want {oid}  ofs-delta |want {oid}|shallow {other_oid}|0000|done"), three_objects),
         (0, format!("want {deleted_oid}|0000|have {other_oid}|have {oid}|done"), three_objects),
         (2, format!("command=fetch|0001|want {deleted_oid}|have {oid}|done|0000"), three_objects),
-        (2, format!("command=fetch|0001|want {other_oid}|done|0000"), "ERR not our ref"),
+        (2, format!("command=fetch|0001|want {other_oid}|done|0000"), "ERR upload-pack: not our ref"),
         (2, "command=fetch|0001|want-ref HEAD|done|0000".into(), "ERR invalid request"),
-        (0, format!("want {other_oid}|0000|done"), "ERR not our ref"),
+        (0, format!("want {other_oid}|0000|done"), "ERR upload-pack: not our ref"),
         (0, format!("want {oid}|0003|done"), "ERR "),
         (2, format!("command=fetch|0001|want {oid}|0002"), "ERR "),
     ];

@@ -15,7 +15,9 @@ pub enum Error {
     #[error("missing object {oid}")]
     MissingObject { oid: ObjectId },
     /// A fetch names an object that is not in the store. No output has been written.
-    #[error("not our ref {oid}: the repository never had this object, or a collection has removed it")]
+    #[error(
+        "upload-pack: not our ref {oid}: the repository never had this object, or a collection has removed it"
+    )]
     UnknownWant { oid: ObjectId },
     /// A `deepen-not` argument names no ref. No output has been written.
     #[error("unknown ref {name:?}")]

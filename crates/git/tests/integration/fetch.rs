@@ -278,7 +278,7 @@ fn answers_protocol_edge_cases() {
         (
             v0,
             format!("want {unknown}|0000|done"),
-            format!("ERR not our ref {unknown}: the repository never had this object"),
+            format!("ERR upload-pack: not our ref {unknown}: the repository never had this object"),
         ),
         (v0, format!("want {tip}|0000|have {unknown}|done"), "0008NAK\nPACK".into()),
         (v0, format!("want {tip}|0000|have {old}|done"), format!("ACK {old}\nPACK")),

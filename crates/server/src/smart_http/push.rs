@@ -261,10 +261,22 @@ async fn apply_commands(
             call.claims.is_admin() && request.push_options.iter().any(|option| option[..] == *b"import");
         repository.update_refs(&writer, &updates, is_atomic, pack).await?
     };
-    for (result, update_result) in results.iter_mut().filter(|result| result.is_ok()).zip(update_results) {
-        *result = update_result.map_err(|error| error.to_string());
+    let pending_results = results.iter_mut().filter(|result| result.is_ok());
+    for ((result, update), update_result) in pending_results.zip(&updates).zip(update_results) {
+        *result = update_result.map_err(|error| format_rejection(&update.name, &error));
     }
     Ok(results)
+}
+
+/// Returns the `ng` reason. For a stale ref, programs match `stale` or the message of stock Git.
+fn format_rejection(name: &RefName, error: &RefError) -> String {
+    let RefError::Stale { expected, actual } = error else { return error.to_string() };
+    let cause = match (expected, actual) {
+        (Some(expected), Some(actual)) => format!("is at {actual} but expected {expected}"),
+        (None, Some(actual)) => format!("reference already exists at {actual}"),
+        (_, None) => format!("unable to resolve reference '{name}'"),
+    };
+    format!("stale ref: cannot lock ref '{name}': {cause}")
 }
 
 async fn forward_push(

@@ -71,7 +71,6 @@ pub struct RefUpdate {
 /// Why one update was rejected. It did not happen and never will.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RefError {
-    /// Scripts that retry a push match Git's words `cannot lock ref`.
     #[error("stale ref: cannot lock ref: expected {}, actual {}", describe_oid(.expected), describe_oid(.actual))]
     Stale { expected: Option<ObjectId>, actual: Option<ObjectId> },
     #[error("name conflicts with {other}")]
