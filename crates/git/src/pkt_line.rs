@@ -14,6 +14,9 @@ pub const MAX_DATA_LENGTH: usize = MAX_PACKET_LENGTH - PREFIX_LENGTH;
 const MIN_UNBUFFERED_LENGTH: usize = 16 << 10;
 /// An empty side-band 1 packet, which clients ignore.
 pub const KEEPALIVE_PACKET: &[u8] = b"0005\x01";
+/// libcurl compares `http.lowSpeedLimit` with the mean rate of about 5 s. At this interval, the rate of
+/// [`KEEPALIVE_PACKET`] stays above the minimum limit of 1 byte/s.
+pub const KEEPALIVE_INTERVAL: std::time::Duration = std::time::Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Packet<'a> {

@@ -14,10 +14,10 @@ use super::peer::encode_entry_record;
 use crate::memory::PeakSize;
 use crate::object::Hasher;
 use crate::pack::{EntryType, encode_entry_header};
+use crate::pkt_line::KEEPALIVE_INTERVAL;
 use crate::zlib::CHUNK_SIZE;
 use crate::{Delta, EntryHeader, ObjectKind, ObjectReader, Result};
 
-pub(super) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// A request that waits for the work of another one sends its keepalives at this interval. The first marks it as
 /// long-lived, so that it delays no small request.
 pub(super) const WAITING_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);

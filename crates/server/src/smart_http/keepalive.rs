@@ -13,6 +13,7 @@ use http::header::CONTENT_ENCODING;
 use http::{HeaderMap, HeaderValue, StatusCode};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
+use refquorum_git::pkt_line::KEEPALIVE_INTERVAL;
 use refquorum_git::upload_pack::FetchRequest;
 use refquorum_transport::Body;
 use refquorum_transport::body::{box_body, create_full_body};
@@ -24,9 +25,12 @@ use crate::error::Result;
 use crate::listing::{EMPTY_BLOCK, GZIP_HEADER, accepts_gzip, store_body};
 use crate::response::{Response, build_response};
 
-pub(super) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// Until the response starts, a refusal is a 503 that a load balancer can retry.
+const RESPONSE_START_TIMEOUT: Duration = Duration::from_secs(5);
+/// The prefix of a response has few bytes, which a shorter interval would exhaust earlier.
+const PREFIX_BYTE_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Returns the response to `request` that has `body`. If that takes longer than [`KEEPALIVE_INTERVAL`], the response
+/// Returns the response to `request` that has `body`. If that takes longer than [`RESPONSE_START_TIMEOUT`], the response
 /// starts early, and reports an error in a packet.
 pub(super) async fn wait_with_keepalives(
     mut body: BoxFuture<'static, Result<Body>>,
@@ -34,10 +38,11 @@ pub(super) async fn wait_with_keepalives(
     headers: &HeaderMap,
     request_id: RequestId,
 ) -> Result<Response> {
-    if let Ok(result) = timeout(KEEPALIVE_INTERVAL, &mut body).await {
+    if let Ok(result) = timeout(RESPONSE_START_TIMEOUT, &mut body).await {
         return Ok(build_response(StatusCode::OK, RESULT_TYPE, result?));
     }
     let (prefix, uses_gzip) = (request.get_response_prefix(), accepts_gzip(headers));
+    let interval = if uses_gzip { KEEPALIVE_INTERVAL } else { PREFIX_BYTE_INTERVAL };
     let get_keepalive = move |index| match index {
         _ if !uses_gzip => prefix.get(index..=index),
         0 => Some(GZIP_HEADER),
@@ -54,7 +59,7 @@ pub(super) async fn wait_with_keepalives(
         let ready_body = match get_keepalive(sent_count) {
             None => Ok((&mut body).await),
             Some(keepalive) if sent_count == 0 => Err(keepalive),
-            Some(keepalive) => timeout(KEEPALIVE_INTERVAL, &mut body).await.map_err(|_| keepalive),
+            Some(keepalive) => timeout(interval, &mut body).await.map_err(|_| keepalive),
         };
         Some(match ready_body {
             Ok(body) if uses_gzip => (store_body(body), None),
@@ -123,8 +128,9 @@ mod tests {
             let response = wait_with_keepalives(body, Arc::new(request), &headers, RequestId::generate_new());
             let (head, mut body) = response.await.unwrap().into_parts();
             while let Some(frame) = body.frame().await {
+                let max_seconds = if encoding == "gzip" && !actual.is_empty() { 2 } else { 5 };
                 assert!(
-                    received_at.elapsed() <= KEEPALIVE_INTERVAL,
+                    received_at.elapsed() <= Duration::from_secs(max_seconds),
                     "version={version:?}, actual={actual:?}"
                 );
                 actual.extend(frame.unwrap().into_data().unwrap());

@@ -16,14 +16,13 @@ use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
 use refquorum_cluster::{Error as ClusterError, Forwarded, RefError, RefUpdate, Repository};
 use refquorum_git::ShortagePolicy;
-use refquorum_git::pkt_line::KEEPALIVE_PACKET;
+use refquorum_git::pkt_line::{KEEPALIVE_INTERVAL, KEEPALIVE_PACKET};
 use refquorum_git::receive_pack::{Capabilities, Command, PushRequest, encode_fatal_message, encode_report};
 use refquorum_transport::Body;
 use refquorum_transport::body::box_body;
 use refquorum_types::{NodeId, RefName, RepositoryName};
 use tokio::sync::Notify;
 
-use super::keepalive::KEEPALIVE_INTERVAL;
 use super::upload::{CommandSection, Upload};
 use crate::body::RequestBody;
 use crate::call::{Call, MAX_ATTEMPT_COUNT, Origin, confirm_answer};
@@ -359,7 +358,56 @@ fn report_failure(call: &Call<'_>, request: &PushRequest, error: &Error, started
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use hyper::body::Incoming;
+    use refquorum_git::pkt_line::encode_flush;
+    use refquorum_git::receive_pack::encode_advertisement_start;
+    use refquorum_types::ObjectFormat;
+
     use super::*;
+
+    /// Serves an empty repository, in which a push of `main` takes 14 s.
+    async fn serve_slow_push(request: http::Request<Incoming>) -> Result<Response, hyper::Error> {
+        let mut output = Vec::new();
+        if request.into_body().collect().await?.to_bytes().is_empty() {
+            encode_advertisement_start(&mut output, ObjectFormat::Sha1, None);
+            encode_flush(&mut output);
+            let content_type = HeaderValue::from_static("application/x-git-receive-pack-advertisement");
+            return Ok(build_ok_response(content_type, output));
+        }
+        let capabilities = Capabilities { report_status: true, side_band: true, ..Capabilities::default() };
+        encode_report(&mut output, &capabilities, Ok(()), [(&b"refs/heads/main"[..], Ok(()))]);
+        let flush_signal = Arc::new(Notify::new());
+        flush_signal.notify_one();
+        let report = tokio::time::sleep(Duration::from_secs(14)).map(|()| output.into());
+        Ok(build_response(StatusCode::OK, RESULT_TYPE, create_report_body(flush_signal, true, report)))
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn keepalives_satisfy_the_low_speed_limit_of_git() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(async move {
+            let socket = hyper_util::rt::TokioIo::new(listener.accept().await.unwrap().0);
+            let service = hyper::service::service_fn(serve_slow_push);
+            hyper::server::conn::http1::Builder::new().serve_connection(socket, service).await
+        });
+        let directory = tempfile::tempdir().unwrap();
+        for arguments in [
+            "init --object-format=sha1 --initial-branch=main",
+            "-c user.name=Author -c user.email=author@example.com commit --allow-empty --message=message",
+            &format!("-c http.lowSpeedLimit=1 -c http.lowSpeedTime=4 push http://{address}/a/b.git main"),
+        ] {
+            let mut command = std::process::Command::new("git");
+            command
+                .env_clear()
+                .env("PATH", std::env::var_os("PATH").unwrap())
+                .env("GIT_CONFIG_NOSYSTEM", "1");
+            let output = command.current_dir(&directory).args(arguments.split(' ')).output().unwrap();
+            assert!(output.status.success(), "arguments={arguments}, output={output:?}");
+        }
+    }
 
     #[tokio::test]
     async fn sends_keepalives_until_the_report_is_ready() {
