@@ -1,12 +1,15 @@
-# B124: `git push --follow-tags` fails with a ref-scoped token (given up)
+# B124: `git push --follow-tags`, `--tags` and `--all` failed with a ref-scoped token
 
 - **Finder:** an independent tester (a model).
-- **Symptom:** `permission denied` for a tag that the repository already has. With `--atomic`, the branch is not pushed.
-- **Cause:** The advertisement omits the refs outside the token's scope, so Git sends a creation for each annotated tag.
-- **Reverted attempt:** Such a creation was answered `ok`, without a write, if the tag already had that oid. The push then worked, but an update whose
-  old value does not match must be rejected, and a token writes only the refs of its scope. Those promises outrank this one.
-- **Rejected:** Advertising the tags. The request does not show the option, so every advertisement would grow with the tags, although its cost must not depend on other refs.
-- **Given up:** Git exits with 0 only if the advertisement has the tag, or the report says `ok` for its creation; it fails for a missing status too. The first breaks the promise that a scoped advertisement
-  has only writable refs and the default branch, at a cost that is independent of other refs. The second is the reverted attempt. The server has no third message.
-- **Kept:** The rejection names the remedies (`follow_tags::names_the_remedies_for_a_followed_tag_outside_the_scope`).
-- **Test:** the expected failure `known/follow_tags_fails_with_scoped_token`.
+- **Symptom:** `permission denied` for a ref that the repository already has. With `--atomic`, the branch was not pushed.
+- **Cause:** The advertisement omits the refs outside the token's scope, so Git sends a creation for each of them.
+- **Options:** Git exits with 0 only if the advertisement has the ref, or the report says `ok` for its creation; it fails for a missing status too.
+- **Rejected:** Advertising the refs. The request does not show the option, so every advertisement would grow with them, although its cost must not depend on other refs.
+- **First attempt:** Such a creation of a tag was answered `ok`, without a write, if the tag already had that oid. It was reverted, because an update whose
+  old value does not match must be rejected, and a token writes only the refs of its scope.
+- **Why that was too strict:** For a ref that is never advertised to the token, the zero old oid results from the server's omission, and is not an expectation of the client. The token
+  cannot update that ref, so `ok` cannot mean that it has won a race. With a complete advertisement, Git would send no command and exit with 0.
+- **Fix:** The creation of a ref that is outside the scope and is not the default branch is a linearizable read. It gets `ok` if the ref has the new oid. Every advertised ref, every nonzero old oid and the JSON API keep the comparison.
+- **Cost:** One read for a push with such a command, and none for other pushes.
+- **Limits:** Git still uploads the objects that only those refs reach, and they are checked if the push also updates a ref. `--follow-tags` fails for a tag that has another value in the repository, which Git skips with a stock server.
+- **Tests:** `follow_tags`.

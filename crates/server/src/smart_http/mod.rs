@@ -5,6 +5,7 @@ pub(crate) mod fetch;
 mod haves;
 mod keepalive;
 pub(crate) mod push;
+mod unchanged_refs;
 mod upload;
 
 use refquorum_cluster::{RefSnapshot, Repository};

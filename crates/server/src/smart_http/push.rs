@@ -23,6 +23,7 @@ use refquorum_transport::body::box_body;
 use refquorum_types::{NodeId, RefName, RepositoryName};
 use tokio::sync::Notify;
 
+use super::unchanged_refs::find_unchanged_refs;
 use super::upload::{CommandSection, Upload};
 use crate::body::RequestBody;
 use crate::call::{Call, MAX_ATTEMPT_COUNT, Origin, confirm_answer};
@@ -33,7 +34,7 @@ use crate::response::{Response, build_ok_response, build_response, disable_keep_
 use crate::route::{RepositoryRoute, Route};
 
 const RESULT_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-receive-pack-result");
-/// The advertisement omits the tags outside the token's scope, so Git also sends those that are up to date.
+/// With `push.followTags`, Git sends tags that its command line does not name.
 const TAG_REMEDY: &str = "; push with --no-follow-tags, or add a pattern for the tags to the token";
 /// A failure of the whole push has its complete reason only in the first line.
 const MAX_REPEATED_REASON_LENGTH: usize = 128;
@@ -250,8 +251,12 @@ async fn apply_commands(
     for name in call.claims.get_write_scope().iterate_likely_refs(repository.get_default_branch()) {
         repository.record_push_request(name);
     }
+    let rejected_commands =
+        request.commands.iter().enumerate().filter(|(index, _)| results[*index].is_err()).collect();
+    let unchanged_indexes = find_unchanged_refs(call, repository, rejected_commands).await?;
+    let has_rejection = updates.len() + unchanged_indexes.len() < results.len();
     let is_atomic = request.capabilities.atomic;
-    let update_results = if updates.is_empty() || (is_atomic && updates.len() < results.len()) {
+    let update_results = if updates.is_empty() || (is_atomic && has_rejection) {
         vec![Err(RefError::AtomicFailure); updates.len()]
     } else {
         let pack = updates.iter().any(|update| update.new_oid.is_some()).then(|| upload.take_pack());
@@ -264,6 +269,7 @@ async fn apply_commands(
     for ((result, update), update_result) in pending_results.zip(&updates).zip(update_results) {
         *result = update_result.map_err(|error| format_rejection(&update.name, &error));
     }
+    unchanged_indexes.into_iter().for_each(|index| results[index] = Ok(()));
     Ok(results)
 }
 
