@@ -43,6 +43,7 @@ mod large_transactions;
 mod limits;
 mod load_balancing;
 mod logs;
+mod malformed_history;
 mod membership;
 mod membership_commands;
 mod moving_refs;

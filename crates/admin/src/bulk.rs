@@ -106,20 +106,28 @@ pub(crate) struct Outcome {
     /// What an import has not copied. `detail` repeats it.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     omissions: Vec<String>,
+    /// The accepted defects of the history. `detail` repeats them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    warnings: Vec<String>,
 }
 
 impl Outcome {
     pub fn from_success(status: &'static str, detail: String) -> Self {
-        Self { status, is_failure: false, detail, omissions: Vec::new() }
+        Self { status, is_failure: false, detail, omissions: Vec::new(), warnings: Vec::new() }
     }
 
     pub fn from_failure(status: &'static str, detail: String) -> Self {
-        Self { status, is_failure: true, detail, omissions: Vec::new() }
+        Self { status, is_failure: true, detail, omissions: Vec::new(), warnings: Vec::new() }
     }
 
     pub fn with_omissions(mut self, omissions: Vec<String>) -> Self {
         self.detail.extend(omissions.iter().map(|omission| format!(", skipped {omission}")));
         Self { omissions, ..self }
+    }
+
+    pub fn with_warnings(mut self, warnings: Vec<String>) -> Self {
+        self.detail.extend(warnings.iter().map(|warning| format!(", warning: {warning}")));
+        Self { warnings, ..self }
     }
 }
 

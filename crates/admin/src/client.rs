@@ -45,6 +45,18 @@ pub(crate) struct RepositoryDescription {
     /// Nodes of releases up to 0.6.0 send none.
     pub erasure_version: Option<String>,
     pub transfer_state: Option<TransferState>,
+    /// Nodes of releases up to 0.6.0 send none.
+    #[serde(default)]
+    pub allow_fsck_errors: bool,
+}
+
+impl RepositoryDescription {
+    pub fn list_warnings(&self) -> Vec<String> {
+        Vec::from_iter(
+            self.allow_fsck_errors
+                .then(|| "allow_fsck_errors is set, so the history may fail `git fsck`".into()),
+        )
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

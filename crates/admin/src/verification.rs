@@ -99,7 +99,13 @@ fn verify_repository(client: &Client, name: &RepositoryName, arguments: &VerifyA
         return Ok(outcome);
     }
     let findings = describe_unclonable_refs(client, name, arguments.objects)?;
-    Ok(if findings.is_empty() { outcome } else { Outcome::from_failure("unclonable", findings.join("; ")) })
+    let warnings =
+        client.find_description(name)?.map(|description| description.list_warnings()).unwrap_or_default();
+    Ok(if findings.is_empty() {
+        outcome.with_warnings(warnings)
+    } else {
+        Outcome::from_failure("unclonable", findings.join("; "))
+    })
 }
 
 fn compare_replicas(client: &Client, name: &RepositoryName, timeout: Duration) -> Result<Outcome> {

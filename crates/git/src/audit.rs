@@ -6,7 +6,8 @@ use refquorum_types::ObjectId;
 use crate::error::check_limit;
 use crate::generate::{CommitGraph, load_changes, look_up_haves, look_up_wants, peel_to_commits};
 use crate::ingest::{
-    Links, MAX_TREE_DEPTH, SpecialFile, TreeGraph, check_object, check_special_file, iterate_trees,
+    CheckLevel, Links, MAX_TREE_DEPTH, SpecialFile, TreeGraph, check_object, check_special_file,
+    iterate_trees,
 };
 use crate::reachability::RecentTrees;
 use crate::{BYTES_PER_OID, Error, ObjectKind, ObjectReader, OidMap, Result};
@@ -17,6 +18,7 @@ const WALK_STEPS_PER_CHECK: u64 = 16;
 /// Checks what refs reach. An object that several of them reach is checked once.
 pub struct Auditor<'a> {
     reader: ObjectReader<'a>,
+    check_level: CheckLevel,
     /// For each finished object, the index in `defects` of a defect that it reaches.
     results: OidMap<Option<u32>>,
     defects: Vec<String>,
@@ -50,7 +52,19 @@ impl<'a> Auditor<'a> {
 
     pub fn new(reader: ObjectReader<'a>) -> Self {
         let (results, defects, tree_graph, valid_files, valid_trees) = Default::default();
-        Self { reader, results, defects, tree_graph, valid_files, valid_trees }
+        Self {
+            reader,
+            check_level: CheckLevel::Import,
+            results,
+            defects,
+            tree_graph,
+            valid_files,
+            valid_trees,
+        }
+    }
+
+    pub fn with_check_level(self, check_level: CheckLevel) -> Self {
+        Self { check_level, ..self }
     }
 
     /// Returns the description of one defect that the pinned `root` reaches.
@@ -164,7 +178,8 @@ impl<'a> Auditor<'a> {
         data: &[u8],
         valid_data: &[u8],
     ) -> Result<Links> {
-        let links = check_object(self.reader.get_object_format(), &oid, kind, data, valid_data, true)?;
+        let links =
+            check_object(self.reader.get_object_format(), &oid, kind, data, valid_data, self.check_level)?;
         for &(blob, file) in &links.special_files {
             if !self.valid_files.contains(&(blob, file)) {
                 check_special_file(&self.reader, &blob, file)?;

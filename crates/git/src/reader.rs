@@ -11,7 +11,7 @@ use crate::cache::CachedObject;
 use crate::delta::{apply_delta, create_delta};
 use crate::error::{check_kind, check_limit};
 use crate::generate::cache_stored_entry;
-use crate::ingest::check_object;
+use crate::ingest::{CheckLevel, check_object};
 use crate::object::{Commit, FileMode, Hasher, Tag, TreeIterator};
 use crate::zlib::{CHUNK_SIZE, deflate_bytes, inflate_bytes, inflate_stream};
 use crate::{
@@ -108,11 +108,11 @@ impl<'a> ObjectReader<'a> {
 
     /// Like [`Self::peel_object`], for the new value of a ref. Fails for a tag that validation would reject,
     /// which version 0.1.0 may have stored.
-    pub fn peel_new_target(&self, oid: &ObjectId) -> Result<(ObjectKind, RefTarget)> {
+    pub fn peel_new_target(&self, oid: &ObjectId, level: CheckLevel) -> Result<(ObjectKind, RefTarget)> {
         let ((kind, target), mut tags) = (self.peel_object(oid)?, Vec::new());
         self.peel_tags(*oid, kind, |tag| tags.push(tag))?;
         for tag in tags {
-            check_object(self.get_object_format(), &tag, kind, &self.load_data(&tag, kind)?, &[], false)?;
+            check_object(self.get_object_format(), &tag, kind, &self.load_data(&tag, kind)?, &[], level)?;
         }
         Ok((kind, target))
     }

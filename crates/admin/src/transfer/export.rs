@@ -201,6 +201,7 @@ impl Export<'_> {
             true => {
                 let status = if clone.is_some() { "exported" } else { "unchanged" };
                 Outcome::from_success(status, format!("{} refs, generation {number}", refs.len()))
+                    .with_warnings(description.list_warnings())
             }
             false => Outcome::from_failure(
                 "unclonable",

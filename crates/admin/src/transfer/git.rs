@@ -195,6 +195,14 @@ impl GitCommand {
         Ok(output_file)
     }
 
+    /// Returns the standard error of a command whose exit code reports findings, and not a failure.
+    pub fn read_diagnostics(mut self) -> Result<String> {
+        self.apply_settings();
+        let output = self.command.stdout(Stdio::null()).output().context("cannot run git")?;
+        ensure!(output.status.code().is_some(), "git {} failed ({})", self.subcommand, output.status);
+        Ok(String::from_utf8_lossy(&output.stderr).into_owned())
+    }
+
     pub fn run_command(self, bar: &ProgressBar) -> Result<Vec<u8>> {
         let mut output = Vec::new();
         self.write_output(bar)?.read_to_end(&mut output)?;
@@ -204,6 +212,14 @@ impl GitCommand {
     pub fn read_text(self, bar: &ProgressBar) -> Result<String> {
         Ok(String::from_utf8(self.run_command(bar)?)?.trim_end_matches('\n').into())
     }
+}
+
+/// Returns a file with one line for the oid of each object that `refs` reach in `clone`.
+pub(super) fn list_reachable_objects(clone: &Path, refs: &RefMap, bar: &ProgressBar) -> Result<File> {
+    GitCommand::new("rev-list", &["--objects", "--no-object-names", "--stdin"])
+        .with_repository(clone)
+        .with_input(refs.values().map(|oid| format!("{oid}\n")).collect())?
+        .write_output(bar)
 }
 
 /// Returns the lines that select what `new_oids` reach, except the history of those `old_oids` that `clone` has.

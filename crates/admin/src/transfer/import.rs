@@ -6,12 +6,14 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use refquorum_config::read_text;
 use refquorum_types::RepositoryName;
+use serde_json::json;
 
 use super::TransferArguments;
+use super::fsck::describe_fsck_findings;
 use super::git::{GitCommand, Head, RefListing, UNKNOWN_BRANCH, list_source, list_source_refs};
 use super::marker::{TransferMarker, check_transfer_finished};
 use super::omissions::{describe_lfs_omission, describe_ref_omissions};
-use super::push::{Push, is_push_retryable};
+use super::push::{Push, is_fsck_rejection, is_push_retryable};
 use super::source::{Source, parse_source_list};
 use super::upload::{Upload, is_staging_ref};
 use crate::bulk::Outcome;
@@ -104,7 +106,11 @@ impl Import<'_> {
         // The search precedes the upload, because a repeated run does not clone a complete repository.
         let lfs_omission = describe_lfs_omission(clone, &listing.refs, self.bar);
         omissions.extend(lfs_omission.context("cannot search for Git LFS pointers")?);
-        Ok(self.import_clone(clone, &settings, &listing.refs)?.with_omissions(omissions))
+        let warnings = describe_fsck_findings(clone, &listing.refs, self.bar)?;
+        Ok(self
+            .import_clone(clone, &settings, &listing.refs)?
+            .with_omissions(omissions)
+            .with_warnings(warnings))
     }
 
     /// Returns whether the repository is complete, and has `refs`, `recorded_limit` and the expected settings.
@@ -145,8 +151,9 @@ impl Import<'_> {
         let Self { client, name, bar, recorded_limit, .. } = *self;
         let marker =
             TransferMarker { client, name, settings, recorded_limit, overwrite: self.destination.overwrite };
-        let mut has_changed = self.prepare_destination(&marker)?;
-        client.run_with_failover(is_push_retryable, |url| {
+        let is_created = self.prepare_destination(&marker)?;
+        let mut has_changed = is_created;
+        let mut upload_refs = |url: &str| {
             let remote_refs = client.list_refs(name)?;
             self.check_remote_refs(&remote_refs, refs)?;
             let description = marker.read_description()?;
@@ -158,6 +165,18 @@ impl Import<'_> {
             let default_branch = marker.select_upload_branch(&remote_default_branch);
             let push = Push { client, url, name, object_format: settings.object_format, clone, bar };
             Upload { push, remote_refs, remote_default_branch }.upload_refs(refs, default_branch)
+        };
+        let result = match client.run_with_failover(is_push_retryable, &mut upload_refs) {
+            // The setting adds checks to each later push, so only a repository that needs it gets it.
+            Err(error) if is_fsck_rejection(&error) => client
+                .update_settings(name, &json!({"allow_fsck_errors": true}))
+                .with_context(|| format!("{error}; cannot set allow_fsck_errors"))
+                .and_then(|_| client.run_with_failover(is_push_retryable, &mut upload_refs)),
+            result => result,
+        };
+        result.map_err(|error| match is_created {
+            true => error.context("the new repository stays unfinished until the command is repeated or `repo delete` removes it"),
+            false => error,
         })?;
         if let Some(name) = find_difference(refs, &client.list_refs(name)?) {
             bail!("{name} differs from the source after the push");

@@ -4,6 +4,7 @@ mod bundle;
 mod clock;
 pub(crate) mod export;
 mod export_locks;
+mod fsck;
 mod generation;
 mod generation_store;
 mod git;

@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::Result;
 use indicatif::ProgressBar;
 
-use super::git::{GitCommand, Head, RefListing};
+use super::git::{GitCommand, Head, RefListing, list_reachable_objects};
 use crate::client::RefMap;
 
 /// A Git LFS pointer has a version line, a SHA-256 and a size, in fewer than 1,024 bytes.
@@ -47,9 +47,7 @@ pub(super) fn describe_lfs_omission(
 ) -> Result<Option<String>> {
     let create_command =
         |subcommand, options: &[&str]| GitCommand::new(subcommand, options).with_repository(clone);
-    let oids = create_command("rev-list", &["--objects", "--no-object-names", "--stdin"])
-        .with_input(refs.values().map(|oid| format!("{oid}\n")).collect())?
-        .write_output(bar)?;
+    let oids = list_reachable_objects(clone, refs, bar)?;
     let headers =
         create_command("cat-file", &["--batch-check=%(objecttype) %(objectsize) %(objectname)", "--buffer"])
             .with_input_file(oids)

@@ -34,6 +34,16 @@ const PUSH_SIZE_LIMITS: [&str; 9] = [
     "memory_budget",
 ];
 
+/// The rejections that the setting `allow_fsck_errors` may prevent.
+const FSCK_REJECTIONS: [&str; 6] = [
+    ": invalid blob ",
+    ": invalid tree ",
+    ": invalid commit ",
+    ": invalid tag ",
+    " max_gitmodules_size=",
+    " max_gitattributes_size=",
+];
+
 #[derive(Clone, Copy)]
 pub(super) struct RefUpdate<'a> {
     pub name: &'a str,
@@ -67,6 +77,10 @@ pub(super) fn is_rejected_with(error: &anyhow::Error, text: &str) -> bool {
 
 pub(super) fn is_push_too_large(error: &anyhow::Error) -> bool {
     PUSH_SIZE_LIMITS.iter().any(|name| is_rejected_with(error, &format!(" {name}=")))
+}
+
+pub(super) fn is_fsck_rejection(error: &anyhow::Error) -> bool {
+    FSCK_REJECTIONS.iter().any(|text| is_rejected_with(error, text))
 }
 
 pub(super) struct Push<'a> {

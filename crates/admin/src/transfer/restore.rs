@@ -112,5 +112,7 @@ fn restore_chain(import: &Import, chain: &Chain) -> Result<Outcome> {
         import.import_clone(directory.path(), settings, &listing.refs)?
     };
     outcome.detail += &format!(", generation {}", generation.number);
-    Ok(outcome.with_omissions(listing.invalid_names))
+    let warnings =
+        import.client.find_description(import.name)?.map(|description| description.list_warnings());
+    Ok(outcome.with_omissions(listing.invalid_names).with_warnings(warnings.unwrap_or_default()))
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashSet;
-use refquorum_git::{Auditor, CacheKey, ObjectCache, ObjectReader, Reservation, ShortagePolicy};
+use refquorum_git::{Auditor, CacheKey, CheckLevel, ObjectCache, ObjectReader, Reservation, ShortagePolicy};
 use refquorum_storage::Storage;
 use refquorum_types::{ObjectId, RefName, RefTarget, RepositoryId, RepositoryKey};
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,7 @@ use crate::context::{read_metadata, write_metadata};
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::BlockingPool;
 use crate::replica_host::{ReplicaHandle, read_stored_value};
+use crate::repository::catalog::allows_fsck_errors;
 use crate::{Error, Repositories, Repository, Result};
 
 const PROGRESS_KEY: &[u8] = b"audit_progress";
@@ -123,11 +124,12 @@ impl Repository {
 
 fn find_unclonable_refs(handle: &ReplicaHandle, reservation: &Reservation) -> Result<Vec<UnclonableRef>> {
     let cache = ObjectCache::new(OBJECT_CACHE_BYTES);
+    let (registers, mut findings) = (handle.get_registers().clone(), Vec::new());
     let mut auditor = Auditor::new(
         ObjectReader::new(&*handle.objects, &cache, CacheKey::from_repository(&handle.id))
             .with_reservation(reservation),
-    );
-    let (registers, mut findings) = (handle.get_registers().clone(), Vec::new());
+    )
+    .with_check_level(CheckLevel::for_import(allows_fsck_errors(&registers)));
     for (name, register) in registers.iterate_prefix("refs/") {
         let Some(oid) = register.get_oid().filter(|_| findings.len() < MAX_FINDING_COUNT) else { continue };
         let pin = handle.objects.pin_objects(&[oid])?;

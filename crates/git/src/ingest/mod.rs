@@ -18,6 +18,7 @@ mod tree_depth;
 use std::path::PathBuf;
 
 pub(crate) use entry_name::{SpecialFile, check_entry_name};
+pub use fsck::CheckLevel;
 pub(crate) use fsck::{Links, check_object, check_special_file};
 use refquorum_types::ObjectId;
 pub(crate) use resolve::iterate_trees;
@@ -48,8 +49,10 @@ pub struct Limits {
     /// Maximum nesting of trees, stored ones included. The default is Git's `core.maxTreeDepth`.
     /// Version 0.1.0 stored deeper trees, so no traversal may rely on this limit.
     pub max_tree_depth: u32,
-    /// Accepts unsorted and duplicate tree entries, which the old history of some repositories has.
-    pub allows_unordered_trees: bool,
+    pub check_level: CheckLevel,
+    /// Also checks the entries that a tree shares with its stored delta base. Needed if the store has objects that were
+    /// accepted with [`CheckLevel::Clonable`].
+    pub checks_inherited_entries: bool,
     /// A delta at a greater depth is accepted, and stored as a whole object.
     pub max_delta_depth: u16,
     /// Replaces `max_delta_depth` in packs of a few objects, whose entries are the bases of the next push.
@@ -81,7 +84,8 @@ impl Default for Limits {
             max_inflated_size: u64::MAX,
             max_external_link_count: 1_500_000,
             max_tree_depth: MAX_TREE_DEPTH,
-            allows_unordered_trees: false,
+            check_level: CheckLevel::Strict,
+            checks_inherited_entries: false,
             max_delta_depth: MAX_DELTA_DEPTH,
             max_small_pack_delta_depth: 4,
             thread_count: 4,

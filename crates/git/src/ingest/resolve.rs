@@ -334,8 +334,12 @@ impl Resolver<'_> {
         let base_data = base.map(|base| base.content.read_all()).transpose()?.unwrap_or_default();
         // The comparison reads the whole base, even if that is cached and the result is small.
         self.count_inflated_size(base_data.len().saturating_sub(data.len()) as u64)?;
-        let links =
-            check_object(self.format, &oid, kind, &data, &base_data, self.limits.allows_unordered_trees)?;
+        let check_data =
+            |base_data| check_object(self.format, &oid, kind, &data, base_data, self.limits.check_level);
+        let mut links = check_data(&base_data)?;
+        if self.limits.checks_inherited_entries && base.is_some_and(|base| base.is_external) {
+            links.special_files = check_data(&[])?.special_files;
+        }
         let mut table = self.table.lock();
         links.added.iter().try_for_each(|(target, target_kind)| table.add_link(*target, *target_kind))?;
         if kind == ObjectKind::Tree {

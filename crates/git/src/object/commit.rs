@@ -9,12 +9,14 @@ use super::parse_oid;
 use crate::{ObjectKind, SyntaxError};
 
 /// A parsed commit. Identity lines are not validated, because real histories have malformed ones.
+/// The value of an absent one is empty.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Commit<'a> {
     pub tree: ObjectId,
     pub parents: SmallVec<[ObjectId; 2]>,
     pub author: &'a [u8],
     pub committer: &'a [u8],
+    has_identity_headers: bool,
     /// The headers after `committer`, the blank line and the message.
     remainder: &'a [u8],
 }
@@ -52,11 +54,29 @@ impl<'a> Commit<'a> {
         while let Some(hex) = take_header(&mut data, b"parent ") {
             parents.push(parse_oid(format, hex).ok_or(SyntaxError("invalid parent header"))?);
         }
-        let author = take_header(&mut data, b"author ").ok_or(SyntaxError("missing author header"))?;
+        if data.is_empty() || data.starts_with(b"parent ") {
+            return Err(SyntaxError("the headers end before the author header"));
+        }
+        let author = take_header(&mut data, b"author ");
         while take_header(&mut data, b"author ").is_some() {}
-        let committer =
-            take_header(&mut data, b"committer ").ok_or(SyntaxError("missing committer header"))?;
-        Ok(Self { tree, parents, author, committer, remainder: data })
+        let committer = take_header(&mut data, b"committer ");
+        Ok(Self {
+            tree,
+            parents,
+            author: author.unwrap_or_default(),
+            committer: committer.unwrap_or_default(),
+            has_identity_headers: author.is_some() && committer.is_some(),
+            remainder: data,
+        })
+    }
+
+    /// Git parses a commit without these headers, but its fsck rejects it.
+    pub(crate) fn check_identity_headers(&self) -> Result<(), SyntaxError> {
+        if self.has_identity_headers {
+            Ok(())
+        } else {
+            Err(SyntaxError("missing author or committer header"))
+        }
     }
 
     /// Returns the committer timestamp in Unix seconds, or 0 if it is malformed, as Git does.

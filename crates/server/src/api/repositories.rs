@@ -10,7 +10,9 @@ use refquorum_cluster::{
     Repository, RepositorySettings,
 };
 use refquorum_types::encoding::{decode_value, encode_value};
-use refquorum_types::{ObjectFormat, RefName, RepositoryId, RepositoryKey, RepositoryName, TransferState};
+use refquorum_types::{
+    ClusterVersion, ObjectFormat, RefName, RepositoryId, RepositoryKey, RepositoryName, TransferState,
+};
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
@@ -54,11 +56,18 @@ struct SettingsDescription {
     /// `importing` or `restoring` while that is unfinished, and otherwise null.
     #[schema(value_type = Option<String>)]
     transfer_state: Option<TransferState>,
+    /// Whether an import may store objects that fail `git fsck`.
+    allow_fsck_errors: bool,
 }
 
 impl SettingsDescription {
     fn new(summary: RepositorySummary, settings: MutableSettings) -> Self {
-        Self { summary, max_stored_size: settings.max_stored_size, transfer_state: settings.transfer_state }
+        Self {
+            summary,
+            max_stored_size: settings.max_stored_size,
+            transfer_state: settings.transfer_state,
+            allow_fsck_errors: settings.allow_fsck_errors,
+        }
     }
 }
 
@@ -148,6 +157,10 @@ struct UpdateRepositoryRequest {
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(value_type = Option<String>)]
     transfer_state: Option<Option<TransferState>>,
+    /// Lets imports store objects that fail `git fsck`. Only `true` is accepted. Needs cluster version 7.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[schema(nullable = false)]
+    allow_fsck_errors: Option<bool>,
     /// The request gets 409 `stale_settings` unless this is the repository's `settings_version`.
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(nullable = false)]
@@ -169,7 +182,13 @@ pub(crate) async fn update_repository(call: &Call<'_>, name: &str) -> Result<Res
     let name = parse_repository_name(name)?;
     let request: UpdateRepositoryRequest = call.parse_json().await?;
     let default_branch = request.default_branch.as_deref().map(parse_branch_name).transpose()?;
+    match request.allow_fsck_errors {
+        Some(true) => call.server.cluster.context.require_version(ClusterVersion::V7, "allow_fsck_errors")?,
+        Some(false) => return Err(Error::from_invalid("allow_fsck_errors cannot be set to false")),
+        None => {}
+    }
     let edit_settings = |settings: &mut MutableSettings| {
+        settings.allow_fsck_errors |= request.allow_fsck_errors.is_some();
         settings.default_branch = default_branch.clone().or(settings.default_branch.take());
         settings.max_stored_size = request.max_stored_size.unwrap_or(settings.max_stored_size);
         settings.transfer_state = request.transfer_state.unwrap_or(settings.transfer_state);

@@ -103,6 +103,12 @@ impl Repository {
     }
 }
 
+/// Returns [`MutableSettings::allow_fsck_errors`] of the repository that has `registers`.
+pub(crate) fn allows_fsck_errors(registers: &refquorum_replication::Registers) -> bool {
+    let root = Root::decode_register(registers.get_value(ROOT_NAME.as_str()));
+    root.iter().filter_map(Root::get_record).any(|record| record.settings.allow_fsck_errors)
+}
+
 impl Repositories {
     pub(crate) fn build_elsewhere_error(&self, group: GroupId) -> Error {
         Error::Elsewhere(self.context.list_responsive_replicas(group))

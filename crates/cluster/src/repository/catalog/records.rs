@@ -25,6 +25,10 @@ pub struct MutableSettings {
     pub default_branch: Option<RefName>,
     #[serde(with = "refquorum_types::added_field")]
     pub transfer_state: Option<TransferState>,
+    /// Lets an import store objects that fail Git's fsck. It is never cleared, because pushes rely on it to tell
+    /// whether stored objects are valid. Needs cluster version 7.
+    #[serde(with = "refquorum_types::added_field")]
+    pub allow_fsck_errors: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -48,7 +48,7 @@ pub struct Writer {
     /// See [`Self::set_write_prefixes`].
     limited_prefixes: SmallVec<[Arc<str>; 2]>,
     namespace_prefixes: SmallVec<[Arc<str>; 2]>,
-    /// Set for an administrator's import. See [`refquorum_git::Limits::allows_unordered_trees`].
+    /// Set for an administrator's import. See [`refquorum_git::CheckLevel::for_import`].
     pub is_import: bool,
 }
 

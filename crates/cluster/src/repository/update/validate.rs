@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use foldhash::HashSet;
 use refquorum_git::{
-    Auditor, Error as GitError, IncompletePack, IndexedPack, Limits, ObjectKind, PackData, Reservation,
-    ShortagePolicy, try_index_pack,
+    Auditor, CheckLevel, Error as GitError, IncompletePack, IndexedPack, Limits, ObjectKind, PackData,
+    Reservation, ShortagePolicy, try_index_pack,
 };
 use refquorum_replication::{Command, Value};
 use refquorum_storage::Pin;
@@ -40,13 +40,15 @@ impl Repository {
         &self,
         data: PackData,
         max_inflated_size: u64,
-        allows_unordered_trees: bool,
+        is_import: bool,
         reservation: &Reservation,
     ) -> Result<Result<ValidatedPack, IncompletePack>, GitError> {
         self.repositories.context.counters.validated_packs.inc();
+        let allow_fsck_errors = self.get_settings().allow_fsck_errors;
         let limits = Limits {
             max_inflated_size,
-            allows_unordered_trees,
+            check_level: self.select_check_level(is_import),
+            checks_inherited_entries: allow_fsck_errors,
             ..self.repositories.transfer.pack_limits.clone()
         };
         let mut prerequisites_pin = None;
@@ -59,8 +61,20 @@ impl Repository {
         Ok(result.map(|pack| ValidatedPack { pack, prerequisites_pin }))
     }
 
-    fn resolve_targets(&self, oids: &[ObjectId]) -> Result<Vec<Option<(ObjectKind, RefTarget)>>, GitError> {
-        let resolve_target = |oid| match self.get_reader().peel_new_target(oid) {
+    fn select_check_level(&self, is_import: bool) -> CheckLevel {
+        if is_import {
+            CheckLevel::for_import(self.get_settings().allow_fsck_errors)
+        } else {
+            CheckLevel::Strict
+        }
+    }
+
+    fn resolve_targets(
+        &self,
+        oids: &[ObjectId],
+        level: CheckLevel,
+    ) -> Result<Vec<Option<(ObjectKind, RefTarget)>>, GitError> {
+        let resolve_target = |oid| match self.get_reader().peel_new_target(oid, level) {
             Err(GitError::MissingObject { .. }) => Ok(None),
             result => result.map(Some),
         };
@@ -93,14 +107,15 @@ impl Update<'_> {
         missing_oids: HashSet<ObjectId>,
     ) -> Result<()> {
         let get_new_oid = |(_, command): &(usize, Command)| command.new.as_ref()?.get_oid();
+        let level = self.repository.select_check_level(self.writer.is_import);
         let targets = if oids.len() <= MAX_INLINE_UPDATE_COUNT {
-            self.repository.resolve_targets(&oids)?
+            self.repository.resolve_targets(&oids, level)?
         } else {
             let repository = self.repository.clone();
             self.repository
                 .repositories
                 .context
-                .run_blocking(move || repository.resolve_targets(&oids))
+                .run_blocking(move || repository.resolve_targets(&oids, level))
                 .await?
         };
         let mut failures = Vec::new();
@@ -171,10 +186,13 @@ impl Update<'_> {
                 repository.handle.admission.validation_threads.clone().acquire_owned().await,
             );
         }
+        let level =
+            CheckLevel::for_import(self.writer.is_import && repository.get_settings().allow_fsck_errors);
         let check_objects = move || {
             let missing_oids: HashSet<_> = pin.get_missing().iter().collect();
             current_oids.retain(|oid| !missing_oids.contains(oid));
-            let auditor = Auditor::new(repository.get_reader().with_reservation(&reservation));
+            let auditor =
+                Auditor::new(repository.get_reader().with_reservation(&reservation)).with_check_level(level);
             auditor.check_added_objects(&new_oids, &current_oids, max_commit_count.unwrap_or(u64::MAX))
         };
         Ok(context.run_blocking(check_objects).await?)

@@ -1,0 +1,110 @@
+//! Histories that Git clones by default, although they fail `git fsck`.
+
+use refquorum_git::delta::create_delta;
+use refquorum_git::{ObjectKind, PackWriter, hash_object};
+use refquorum_types::ObjectId;
+use serde_json::json;
+
+use crate::backups::create_repo_command;
+use crate::harness::pack::*;
+use crate::harness::*;
+use crate::transfer::create_import;
+
+fn encode_entry(mode_and_name: &str, oid: ObjectId) -> Vec<u8> {
+    [mode_and_name.as_bytes(), b"\0", oid.as_slice()].concat()
+}
+
+/// Returns a repository whose `main` has a valid tip and malformed ancestors, with a malformed tag.
+fn create_malformed_history() -> GitRepository {
+    let (local, mut pack) = (GitRepository::create_empty(), PackWriter::new(FORMAT));
+    let blob = add_object(&mut pack, ObjectKind::Blob, b"[submodule \"a\"]\n\turl = -a\n");
+    let tree = add_tree(&mut pack, refquorum_git::object::FileMode::FILE, [blob]);
+    let mut oid = add_commit(&mut pack, tree, None);
+    for entry in [
+        encode_entry("40000 .git", tree),
+        encode_entry("40000 ..", tree),
+        encode_entry("100644 a/b", blob),
+        encode_entry("100644 .gitmodules", blob),
+        encode_entry("120000 .gitmodules", blob),
+        encode_entry("644 unknown-mode", blob),
+        encode_entry("160000 null", FORMAT.to_hash_kind().null()),
+    ] {
+        let tree = add_object(&mut pack, ObjectKind::Tree, &entry);
+        oid = add_commit(&mut pack, tree, Some(&oid));
+    }
+    for suffix in ["\nno identities", "author A <a> 1 +0000\ncommitter A <a> 1 +0000\n\nNUL\0"] {
+        let data = format!("tree {tree}\nparent {oid}\n{suffix}");
+        oid = add_object(&mut pack, ObjectKind::Commit, data.as_bytes()).to_string();
+    }
+    let tag = add_object(
+        &mut pack,
+        ObjectKind::Tag,
+        format!("object {oid}\ntype commit\ntag v1\nunterminated").as_bytes(),
+    );
+    oid = add_commit(&mut pack, tree, Some(&oid));
+    local.run_git_with_input(&["index-pack", "--stdin"], &pack.finish_pack().unwrap());
+    local.run_git(&["update-ref", MAIN, &oid]);
+    local.run_git(&["update-ref", "refs/tags/v1", &tag.to_string()]);
+    local
+}
+
+#[test]
+fn imports_verifies_exports_and_restores_a_malformed_history() {
+    let (cluster, directory, local) =
+        (TestCluster::get_shared(), create_directory(), create_malformed_history());
+    let remote = cluster.create_remote();
+    let report = expect_success(&mut create_import(&cluster, &remote.name, local.get_path()));
+    assert_contains(&report, "warning: git fsck: error in commit");
+    assert_contains(&report, "missingAuthor");
+    for command in ["verify --objects", "export .", "delete", "restore ."] {
+        let line = format!("{command} {}", remote.name);
+        let report = expect_success(&mut create_repo_command(&cluster, &directory, &line));
+        assert_eq!(report.contains("warning: allow_fsck_errors"), command != "delete", "report={report}");
+    }
+    remote.call_api(EAST_1, "POST", "/gc", &json!({"retention_seconds": 0})).expect_status(200);
+    for node_name in NODES {
+        let mirror = GitRepository::clone_remote(&["--mirror", &remote.get_url(node_name)]);
+        assert_eq!(mirror.list_refs(), local.list_refs(), "node_name={node_name}");
+    }
+    remote.send_get(WEST_1, &format!("/commits/{}", local.resolve_revision("main~2"))).expect_status(200);
+    let clone = GitRepository::clone_remote(&[&remote.issue_token(&[MAIN], 600).get_url(WEST_1)]);
+    clone.commit_file("file", "content");
+    clone.run_git(&["push"]);
+}
+
+#[test]
+fn checks_ordinary_pushes_strictly_beside_a_malformed_history() {
+    let (cluster, local) = (TestCluster::get_shared(), create_malformed_history());
+    let remote = cluster.create_remote();
+    let (url, scoped_url) = (remote.get_url(EAST_1), remote.issue_token(&[MAIN], 600).get_url(EAST_1));
+    assert_contains(&local.run_failing_git(&["push", "-o", "import", &url, "main"]), "(invalid ");
+    remote.call_api(EAST_1, "PATCH", "", &json!({"allow_fsck_errors": true})).expect_status(200);
+    remote.call_api(EAST_1, "PATCH", "", &json!({"allow_fsck_errors": false})).expect_status(422);
+    assert_contains(&local.run_failing_git(&["push", &url, "main"]), "(invalid ");
+    assert_contains(&local.run_failing_git(&["push", "-o", "import", &scoped_url, "main"]), "(invalid ");
+    local.run_git(&["push", "-o", "import", &url, "main"]);
+
+    // A thin pack must not inherit a defect from its stored delta base.
+    for (revision, reason) in [("main~9", "the .git name"), ("main~6", "invalid blob")] {
+        let base_oid = local.resolve_revision(&format!("{revision}^{{tree}}"));
+        let base = local.run_git_with_input(&["cat-file", "tree", &base_oid], &[]);
+        let data = [&base[..], &encode_entry("160000 z", ObjectId::from([1; 20]))].concat();
+        let (mut pack, tip) = (PackWriter::new(FORMAT), local.resolve_revision("main"));
+        pack.add_ref_delta(&base_oid.parse().unwrap(), &create_delta(&base, &data));
+        let oid = add_commit(&mut pack, hash_object(FORMAT, ObjectKind::Tree, &data).unwrap(), Some(&tip));
+        let report =
+            remote.send_raw_push(FAR_1, "", &[(MAIN, Some(&tip), Some(&oid))], &pack.finish_pack().unwrap());
+        assert_contains(&report, reason);
+    }
+}
+
+#[test]
+fn ignores_unreachable_malformed_objects_of_a_source() {
+    let (cluster, local) = (TestCluster::get_shared(), create_malformed_history());
+    local.run_git(&["update-ref", "-d", "refs/tags/v1"]);
+    local.run_git(&["update-ref", MAIN, "main~10"]);
+    let remote = cluster.create_remote();
+    let report = expect_success(&mut create_import(&cluster, &remote.name, local.get_path()));
+    assert!(!report.contains("warning"), "report={report}");
+    assert_eq!(remote.send_get(WEST_1, "").expect_json(200)["allow_fsck_errors"], false);
+}
