@@ -15,7 +15,7 @@ fn check_both_servers(check_server: impl Fn(&str)) {
 #[test]
 fn reports_an_absent_commit_like_stock_git() {
     check_both_servers(|url| {
-        let (local, oid) = (GitRepository::create_with_history(1), "1".repeat(40));
+        let (local, oid) = (GitRepository::create_with_history(2), "1".repeat(40));
         local.run_git(&["push", url, "main:topic"]);
         let expected = format!("remote error: upload-pack: not our ref {oid}");
         assert_contains(&local.run_failing_git(&["fetch", url, &oid]), &expected);
