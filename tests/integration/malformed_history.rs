@@ -1,6 +1,7 @@
 //! Histories that Git clones by default, although they fail `git fsck`.
 
 use refquorum_git::delta::create_delta;
+use refquorum_git::object::FileMode;
 use refquorum_git::{ObjectKind, PackWriter, hash_object};
 use refquorum_types::ObjectId;
 use serde_json::json;
@@ -18,7 +19,8 @@ fn encode_entry(mode_and_name: &str, oid: ObjectId) -> Vec<u8> {
 fn create_malformed_history() -> GitRepository {
     let (local, mut pack) = (GitRepository::create_empty(), PackWriter::new(FORMAT));
     let blob = add_object(&mut pack, ObjectKind::Blob, b"[submodule \"a\"]\n\turl = -a\n");
-    let tree = add_tree(&mut pack, refquorum_git::object::FileMode::FILE, [blob]);
+    let valid_blob = add_object(&mut pack, ObjectKind::Blob, b"a");
+    let tree = add_tree(&mut pack, FileMode::FILE, [valid_blob]);
     let mut oid = add_commit(&mut pack, tree, None);
     for entry in [
         encode_entry("40000 .git", tree),
@@ -107,4 +109,18 @@ fn ignores_unreachable_malformed_objects_of_a_source() {
     let report = expect_success(&mut create_import(&cluster, &remote.name, local.get_path()));
     assert!(!report.contains("warning"), "report={report}");
     assert_eq!(remote.send_get(WEST_1, "").expect_json(200)["allow_fsck_errors"], false);
+}
+
+#[test]
+fn failed_import_reports_its_unfinished_repository() {
+    let (cluster, local) = (TestCluster::get_shared(), GitRepository::create_empty());
+    let mut pack = PackWriter::new(FORMAT);
+    let tree = add_object(&mut pack, ObjectKind::Tree, &encode_entry("1160000 a", ObjectId::from([1; 20])));
+    let oid = add_commit(&mut pack, tree, None);
+    local.run_git_with_input(&["index-pack", "--stdin"], &pack.finish_pack().unwrap());
+    local.run_git(&["update-ref", MAIN, &oid]);
+    let report = expect_failure(&mut create_import(&cluster, "malformed/mode", local.get_path()));
+    assert_contains(&report, "unknown mode 1160000");
+    assert_contains(&report, "the new repository stays unfinished");
+    cluster.run_admin("repo delete malformed/mode");
 }

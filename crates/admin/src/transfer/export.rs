@@ -205,7 +205,7 @@ impl Export<'_> {
             }
             false => Outcome::from_failure(
                 "unclonable",
-                format!("generation {number} is complete, but a restore would reject {}", defects.join("; ")),
+                format!("generation {number} is complete, but a restore may reject {}", defects.join("; ")),
             ),
         };
         Ok((description.id, outcome))
