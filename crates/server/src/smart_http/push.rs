@@ -373,7 +373,7 @@ mod tests {
 
     use super::*;
 
-    /// Serves an empty repository, in which a push of `main` takes 14 s.
+    /// Serves an empty repository, in which a push of `main` takes 9 s.
     async fn serve_slow_push(request: http::Request<Incoming>) -> Result<Response, hyper::Error> {
         let mut output = Vec::new();
         if request.into_body().collect().await?.to_bytes().is_empty() {
@@ -386,7 +386,7 @@ mod tests {
         encode_report(&mut output, &capabilities, Ok(()), [(&b"refs/heads/main"[..], Ok(()))]);
         let flush_signal = Arc::new(Notify::new());
         flush_signal.notify_one();
-        let report = tokio::time::sleep(Duration::from_secs(14)).map(|()| output.into());
+        let report = tokio::time::sleep(Duration::from_secs(9)).map(|()| output.into());
         Ok(build_response(StatusCode::OK, RESULT_TYPE, create_report_body(flush_signal, true, report)))
     }
 
@@ -403,7 +403,7 @@ mod tests {
         for arguments in [
             "init --object-format=sha1 --initial-branch=main",
             "-c user.name=Author -c user.email=author@example.com commit --allow-empty --message=message",
-            &format!("-c http.lowSpeedLimit=1 -c http.lowSpeedTime=4 push http://{address}/a/b.git main"),
+            &format!("-c http.lowSpeedLimit=1 -c http.lowSpeedTime=2 push http://{address}/a/b.git main"),
         ] {
             let mut command = std::process::Command::new("git");
             command
