@@ -103,6 +103,8 @@ impl Membership {
         node_id: NodeId,
     ) -> Result<Self, StartError> {
         let stored_state = load_state(storage)?;
+        // An earlier release stores a map without knowing its versions.
+        storage.raise_format(stored_state.get_versions().prepared)?;
         let mut state = stored_state.clone();
         let (marks, continuity) =
             Marks::begin_run(config, storage, state.identity.storage_id, environment.generate_random())?;
@@ -125,7 +127,7 @@ impl Membership {
         marks.set_identity(state.identity, position);
         Ok(Self {
             node_id,
-            view: ArcSwap::from_pointee(View::new(node_id, 0, state, false)),
+            view: Arc::new(ArcSwap::from_pointee(View::new(node_id, 0, state, false))),
             update_lock: tokio::sync::Mutex::new(()),
             queued_edits: Default::default(),
             suspended_storage_id: Default::default(),
@@ -133,6 +135,7 @@ impl Membership {
             newer_peer: watch::Sender::new(None),
             marks,
             peers: Peers::load_stored(storage)?,
+            peer_versions: Arc::default(),
             indexed_map_version: 0.into(),
             has_new_address: std::sync::OnceLock::new(),
             awaited_nodes: Default::default(),
@@ -196,6 +199,7 @@ impl MembershipDriver {
                 .await;
         }
         membership.marks.advance_position(position);
+        self.context.transport.retire_protocol_versions(state.get_versions().prepared.0);
         membership.publish_state(state, &membership.suspended_storage_id.lock());
         self.update_peer_list();
         self.context.transport.request_heartbeats();

@@ -9,6 +9,7 @@ mod purges;
 mod recovery;
 mod renames;
 mod seats;
+pub mod upgrade;
 
 use std::rc::Rc;
 use std::time::Duration;
