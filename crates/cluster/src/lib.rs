@@ -23,13 +23,16 @@ mod proxy;
 mod recovery;
 mod replica_host;
 mod repository;
+mod retention;
 mod rpc;
 mod seat_copy;
+mod tables;
 #[cfg(test)]
 mod test_network;
 #[cfg(test)]
 mod test_node;
 
+pub use cluster_clock::ExpiryRule;
 pub use context::NodeContext;
 pub use credential::Credential;
 pub use divergence::{
