@@ -12,4 +12,6 @@
 - **Fix:** The creation of a ref that is outside the scope and is not the default branch is a linearizable read. It gets `ok` if the ref has the new oid. Every advertised ref, every nonzero old oid and the JSON API keep the comparison.
 - **Cost:** One read for a push with such a command, and none for other pushes.
 - **Limits:** Git still uploads the objects that only those refs reach, and they are checked if the push also updates a ref. `--follow-tags` fails for a tag that has another value in the repository, which Git skips with a stock server.
+  It also fails, with the branch, for an imported malformed tag, which Git uploads again.
+- **Found in review:** A rejected atomic push reported `ok` for its unchanged refs, so Git printed `[new tag]` beside the rejection. They now get `ng`.
 - **Tests:** `follow_tags`.

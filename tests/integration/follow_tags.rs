@@ -66,3 +66,18 @@ fn rejects_a_wrong_old_oid_although_the_ref_has_the_new_oid() {
         assert_contains(&report, &format!("ng {name} "));
     }
 }
+
+#[test]
+fn rejected_atomic_push_acknowledges_no_unchanged_ref() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    let local = push_release(&remote, 0);
+    let (refs, agent) = (local.list_refs(), remote.issue_token(&["refs/heads/release"], 600));
+    for (name, reason) in [("refs/heads/release", "stale ref"), ("refs/heads/other", "permission denied")] {
+        let updates =
+            [("refs/tags/v1", None, Some(&*refs["refs/tags/v1"])), (name, None, Some(&*refs[MAIN]))];
+        let report = agent.send_raw_push(WEST_1, "atomic", &updates, &local.create_pack(&["v1"]));
+        assert_contains(&report, &format!("ng {name} {reason}"));
+        assert_contains(&report, "ng refs/tags/v1 atomic update failed");
+    }
+}

@@ -269,7 +269,11 @@ async fn apply_commands(
     for ((result, update), update_result) in pending_results.zip(&updates).zip(update_results) {
         *result = update_result.map_err(|error| format_rejection(&update.name, &error));
     }
-    unchanged_indexes.into_iter().for_each(|index| results[index] = Ok(()));
+    let is_aborted =
+        is_atomic && results.iter().filter(|result| result.is_err()).count() > unchanged_indexes.len();
+    for index in unchanged_indexes {
+        results[index] = if is_aborted { Err(RefError::AtomicFailure.to_string()) } else { Ok(()) };
+    }
     Ok(results)
 }
 
