@@ -9,4 +9,6 @@
   It needs version 7, because an older node would trust the stored bases, and cannot parse a commit without an author.
 - **Kept:** The repository of a failed import stays, with its `transfer_state`, and the error says so. A second run resumes it. Deleting it could remove a concurrent import's data, and would make it the
   repository that `repo undelete` restores.
+- **Found in review:** Any push may link a stored malformed tree at a new path. The audit of new values would reject that, but also a branch from a malformed commit that only
+  another ref reaches, so it is not enabled for these repositories.
 - **Tests:** `malformed_history`.

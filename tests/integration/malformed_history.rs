@@ -124,3 +124,17 @@ fn failed_import_reports_its_unfinished_repository() {
     assert_contains(&report, "the new repository stays unfinished");
     cluster.run_admin("repo delete malformed/mode");
 }
+
+#[test]
+fn cluster_of_version_6_rejects_allow_fsck_errors() {
+    let (mut cluster, local) = (TestCluster::start_private(&[]), create_malformed_history());
+    crate::stored_formats::open_format_2_fixture(&mut cluster);
+    cluster.wait_until_settled(EAST_1);
+    let remote = cluster.open_remote("malformed/released");
+    let report = expect_failure(&mut create_import(&cluster, &remote.name, local.get_path()));
+    assert_contains(&report, "cannot set allow_fsck_errors");
+    let response = remote.call_api(EAST_1, "PATCH", "", &json!({"allow_fsck_errors": true}));
+    assert_eq!(response.expect_error(409), "upgrade_required");
+    assert_eq!(remote.send_get(WEST_1, "").expect_json(200)["allow_fsck_errors"], false);
+    assert_eq!(remote.read_ref(WEST_1, MAIN), None);
+}
