@@ -274,12 +274,17 @@ fn rejected_overwrite_deletes_no_ref() {
     expect_success(&mut create_import(&cluster, "rejected/a", local.get_path()));
     let expected = local.list_refs();
     local.run_git(&["branch", "--delete", "release", "topic/1"]);
-    local.run_git(&["checkout", "-b", "topic"]);
-    local.commit_file(".gitattributes", "x".repeat(3000));
-    local.run_git(&["checkout", "main"]);
+    // `allow_fsck_errors` does not cover a mode above 177777.
+    let tree_oid = local.run_git_with_input(
+        &["hash-object", "-w", "--literally", "-t", "tree", "--stdin"],
+        &[&b"1160000 a\0"[..], &[1; 20]].concat(),
+    );
+    let tree_oid = String::from_utf8(tree_oid).unwrap();
+    let commit_oid = local.run_git(&["commit-tree", "-p", "main", "-m", "Invalid mode", tree_oid.trim()]);
+    local.run_git(&["branch", "topic", commit_oid.trim()]);
     assert_contains(
         &expect_failure(&mut create_import(&cluster, "rejected/a --overwrite", local.get_path())),
-        "rejected",
+        "unknown mode 1160000",
     );
     assert_eq!(cluster.open_remote("rejected/a").list_refs(EAST_1), expected);
 }
