@@ -11,13 +11,13 @@ use rustls::client::Resumption;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, RootCertStore};
+use rustls::{ClientConfig, NamedGroup, RootCertStore};
 use ureq::Agent;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::unversioned::resolver::DefaultResolver;
 
-use crate::connector::ClassifyingConnector;
 pub use crate::connector::is_connect_error;
+use crate::connector::{ClassifyingConnector, ClassifyingResolver};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -45,7 +45,11 @@ pub fn create_agent(ca_file: Option<&Path>) -> Result<Agent> {
         .proxy(None)
         .max_redirects(0)
         .http_status_as_error(false);
-    Ok(Agent::with_parts(config.build(), ClassifyingConnector::default(), DefaultResolver::default()))
+    Ok(Agent::with_parts(
+        config.build(),
+        ClassifyingConnector::default(),
+        ClassifyingResolver(DefaultResolver::default()),
+    ))
 }
 
 /// Creates a configuration with the same trust as [`create_agent`], under which every connection makes a full
@@ -53,7 +57,10 @@ pub fn create_agent(ca_file: Option<&Path>) -> Result<Agent> {
 pub fn create_tls_config(ca_file: Option<&Path>) -> Result<Arc<ClientConfig>> {
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(load_root_certificates(ca_file)?);
-    let mut config = ClientConfig::builder_with_provider(Arc::new(default_provider()))
+    // The first classical group gets a key share. That of X25519 is a part of the hybrid one, and costs nothing.
+    let mut provider = default_provider();
+    provider.kx_groups.sort_by_key(|group| group.name() == NamedGroup::secp384r1);
+    let mut config = ClientConfig::builder_with_provider(Arc::new(provider))
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots)
         .with_no_client_auth();
