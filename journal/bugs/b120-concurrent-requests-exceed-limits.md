@@ -10,4 +10,4 @@
 - **Why both were undone:** They made valid pushes wait or fail, which is worse than the excess. Neither helped a replica that was down: it lacks the retained objects of the values that it missed, and admits more than the others.
 - **For another attempt:** Sending reservations on the frame connection, and omitting those whose objects the measuring replica has, passed the last two cases in one run each. That version was not reviewed.
 - **Not tried:** `refs/.lock` for large packs would serialize transfers that outlast its timeout. Rejecting five allowances early, as `max_refs_size` does, would lower the documented limits.
-- **Expected failure:** `known/concurrent_requests_exceed_limits`.
+- **Expected failure:** `limits/concurrent_requests_exceed_limits`.

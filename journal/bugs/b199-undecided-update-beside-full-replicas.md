@@ -9,4 +9,4 @@
 - **Rejected:** a second check before the Accept only moves the window. Storing the objects in the last part of the reserve helps only if they fit, and takes the space that
   deletions need. An abort by the coordinator needs a protocol in which no acceptor learns a commit by itself, and still blocks if the failed replica is the coordinator.
   None of these was implemented.
-- **Test:** `tests/known_bugs/disk_leads/full_replicas_leave_update_undecided.py`.
+- **Test:** `tests/known_bugs/refs/full_replicas_leave_update_undecided.py`.

@@ -5,4 +5,4 @@
 - **Cause:** the command verifies only the repositories with known damage. The copies that follow it are the first to read this object.
 - **Rejected, and not built:** verifying every repository makes each recovery wait for a read of all data of its sources. Reverting the refs when a copy finds the damage would
   destroy values that no report has shown to the operator, without the choice of `--related-refs`.
-- **Expected failure:** `disk_leads/undetected_damage_needs_second_recovery`.
+- **Expected failure:** `membership/undetected_damage_needs_second_recovery`.

@@ -14,7 +14,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from known_support import IS_CONTROL, REPOSITORY, THREAD_OPTIONS, build_root_pack, build_transaction, list_refs, try_update_refs
+from cluster_support import IS_CONTROL, REPOSITORY, THREAD_OPTIONS, build_root_pack, build_transaction, list_refs, try_update_refs
 from support import NODES, Cluster, Verdict, encode_push, run_test
 
 MAX_STORED_SIZE, MAX_REFS_SIZE = 10 << 20, 8 << 20

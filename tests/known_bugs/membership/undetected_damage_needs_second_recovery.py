@@ -6,7 +6,7 @@ Trigger: an object is damaged on both sources, and neither has read it. With `--
 import os
 import subprocess
 
-from disk_leads_support import IS_CONTROL, MIB, push_blobs
+from disk_support import IS_CONTROL, MIB, push_blobs
 from support import Cluster, Verdict, run_test, wait_until
 
 REPOSITORY = "acme/app"

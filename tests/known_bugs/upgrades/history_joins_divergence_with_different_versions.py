@@ -10,7 +10,7 @@ With --control the first majority commits nothing.
 
 import time
 
-from known_support import (
+from cluster_support import (
     IS_CONTROL, MAIN, REPOSITORY, THREAD_OPTIONS, call_until_answered, create_commit, start_old_release, update_refs,
     upgrade_cluster, write_through_two_majorities,
 )

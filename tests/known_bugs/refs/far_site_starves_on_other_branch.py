@@ -12,7 +12,7 @@ import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from known_support import IS_CONTROL, REPOSITORY, THREAD_OPTIONS, try_update_refs
+from cluster_support import IS_CONTROL, REPOSITORY, THREAD_OPTIONS, try_update_refs
 from support import NODES, Cluster, PackEncoder, Verdict, compute_oid, encode_commit, encode_push, run_test
 
 DURATION_SECONDS, REF_NAME = 30, "refs/heads/release"

@@ -9,7 +9,7 @@ With --control the collection is repeated after the upgrade.
 
 import shutil
 
-from known_support import (
+from cluster_support import (
     IS_CONTROL,
     REPOSITORY,
     THREAD_OPTIONS,

@@ -9,7 +9,7 @@ Control: 60 commits add the same number of objects.
 import time
 from pathlib import Path
 
-from disk_leads_support import IS_CONTROL, build_commit_pack, push_commit
+from disk_support import IS_CONTROL, build_commit_pack, push_commit
 from support import Cluster, PackEncoder, Verdict, run_test, wait_until
 
 REPOSITORY, NODE, OBJECT_COUNT, MAX_GROWTH_MIB = "acme/app", "east-1", 600_000, 128

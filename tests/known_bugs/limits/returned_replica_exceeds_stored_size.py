@@ -9,7 +9,7 @@ With --control far-1 stays up.
 import os
 import time
 
-from known_support import IS_CONTROL, REPOSITORY, THREAD_OPTIONS, build_root_pack, update_refs
+from cluster_support import IS_CONTROL, REPOSITORY, THREAD_OPTIONS, build_root_pack, update_refs
 from support import NODES, Cluster, Verdict, encode_push, run_test, wait_until
 
 MAX_STORED_SIZE, PUSH_SIZE = 10 << 20, 8 << 20

@@ -8,7 +8,7 @@ With --control the repository has too few objects to be packed.
 import random
 import time
 
-from known_support import IS_CONTROL, REPOSITORY, THREAD_OPTIONS, build_root_pack
+from cluster_support import IS_CONTROL, REPOSITORY, THREAD_OPTIONS, build_root_pack
 from support import NODES, Cluster, Verdict, encode_push, run_test, wait_until
 
 RANDOM_BYTE_COUNT = 1 << 20

@@ -11,7 +11,7 @@ With --control the cluster has the default retention.
 import os
 import shutil
 
-from known_support import (
+from cluster_support import (
     IS_CONTROL, MAIN, REPOSITORY, THREAD_OPTIONS, call_until_answered, create_commit, list_refs, run_admin, update_refs,
     upgrade_cluster, write_through_two_majorities,
 )

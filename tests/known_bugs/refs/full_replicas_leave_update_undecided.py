@@ -14,7 +14,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from disk_leads_support import IS_CONTROL, MIB, build_commit_pack, mount_small_disks, read_free_mib
+from disk_support import IS_CONTROL, MIB, build_commit_pack, mount_small_disks, read_free_mib
 from support import Cluster, Verdict, encode_push, run_test, wait_until
 
 REPOSITORY = "acme/app"

@@ -11,7 +11,7 @@ Control: the snapshot is booted, so it has no witness.
 import shutil
 import time
 
-from disk_leads_support import IS_CONTROL
+from disk_support import IS_CONTROL
 from support import NODES, Cluster, Verdict, run_test, wait_until
 
 REPOSITORY = "acme/app"

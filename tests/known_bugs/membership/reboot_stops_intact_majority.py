@@ -9,7 +9,7 @@ With --control the processes restart without a reboot.
 import sys
 import time
 
-from known_support import IS_CONTROL, REPOSITORY, THREAD_OPTIONS, run_admin
+from cluster_support import IS_CONTROL, REPOSITORY, THREAD_OPTIONS, run_admin
 from support import NODES, Cluster, Verdict, run_test, wait_until
 
 ABSENT_NODES, REBOOTED_NODES = (["far-1"], NODES[:4]) if "--power-loss" in sys.argv[2:] else (["west-1", "west-2"], ["east-1"])

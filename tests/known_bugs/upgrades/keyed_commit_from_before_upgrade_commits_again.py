@@ -7,7 +7,7 @@ Actual: 201, and the branch exists again.
 With --control there are 31 further commits, so the receipt is not evicted.
 """
 
-from known_support import (
+from cluster_support import (
     IS_CONTROL,
     REPOSITORY,
     THREAD_OPTIONS,
