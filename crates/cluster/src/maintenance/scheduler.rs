@@ -17,6 +17,8 @@ use crate::job::{Job, JobResult, JobSpec, NextStep};
 use crate::tables::deletion::read_expiry_time;
 use crate::{Repositories, Result};
 
+/// A due time may exceed the end of a retention that starts now by this much before it is corrected.
+const MAX_DUE_TIME_ERROR: Duration = Duration::from_hours(1);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Due collections that one poll examines. The next poll continues after them.
 const PAGE_SIZE: usize = 4096;
@@ -75,6 +77,9 @@ impl Collector {
         let (collector, start_after) = (self.clone(), job.state.cursor.take());
         let list_collections = move || {
             let storage = &collector.context.storage;
+            if object_counts.contains(&0) {
+                collector.limit_due_times()?;
+            }
             let mut page = storage.list_due_collections(
                 collector.context.get_system_time(),
                 start_after.as_ref(),
@@ -140,5 +145,16 @@ impl Collector {
     /// Returns the time since the retention of a deleted repository has ended by this node's clock.
     fn measure_expiry_delay(&self, repository: &RepositoryId) -> Option<Duration> {
         self.context.get_system_time().duration_since(read_expiry_time(&self.context, repository).ok()??).ok()
+    }
+
+    /// Reschedules the collections that were scheduled while the time of day was ahead, for one retention from now.
+    fn limit_due_times(&self) -> io::Result<()> {
+        let due_time = self.context.get_system_time() + self.context.config.retention;
+        for repository in
+            self.context.storage.list_collections_from(due_time + MAX_DUE_TIME_ERROR, PAGE_SIZE)?
+        {
+            self.schedule_collection(&repository, due_time);
+        }
+        Ok(())
     }
 }

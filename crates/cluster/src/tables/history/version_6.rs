@@ -6,9 +6,9 @@ use super::entries::{HistoryEntry, is_expired};
 use crate::NodeContext;
 
 impl HistoryEntry {
-    /// Returns false from cluster version 7 on.
+    /// Returns false once cluster version 7 is prepared.
     pub fn is_expired_by_date(&self, context: &NodeContext, retention: Duration) -> bool {
-        !context.uses_running_time()
+        context.deletes_by_date()
             && is_expired(self.get_retention_start(), context.get_confirmed_time(), retention)
     }
 
