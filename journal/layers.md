@@ -33,3 +33,6 @@ rebalancer has seen a node unresponsive. A job is therefore one step, and the ru
 
 Jobs that work on many repositories or groups keep their own delay per item, so that one failure delays no other item. They only count these failures.
 Registration and the repair of names keep their delays too: a change of the map must end the first, and the second is random.
+
+A stopping node cancels a step at any `await`. That interrupts no change of the membership state and no copy or removal of a seat,
+because each of those runs in a task of its own.
