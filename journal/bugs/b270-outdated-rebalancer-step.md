@@ -7,3 +7,6 @@ voting, and the group lost its majority again.
 
 The plan was valid only for the map version. It is now also discarded if a node that was unresponsive has returned, which
 covers the step that marks a node dead. The next one follows after 500 ms.
+
+The test `waiting_rebalancer_step_does_not_declare_a_returned_node_lost` starts the node 500 ms after its declaration.
+Without the fix, the node is then declared lost on all 8 seeds. Delays of 0, 200 and 700 ms show it on 0, 3 and 5 seeds. With the fix, none does.

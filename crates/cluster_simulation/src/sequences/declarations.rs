@@ -67,6 +67,24 @@ fn pending_declaration_is_visible_until_its_node_returns() {
     });
 }
 
+/// B270: the rebalancer plans to commit the declaration, and its read of the map waits for the vote of west-1.
+#[test]
+fn waiting_rebalancer_step_does_not_declare_a_returned_node_lost() {
+    run_sequence(&[], 1, async |simulation| {
+        simulation.stop_west_and_reboot_far().await;
+        assert!(simulation.try_declaration("east-1", "west-1").await);
+        simulation.get_machine("far-1").kill_process();
+        // One `PLANNING_INTERVAL`, so that a step has started, and its read has not reached `no_majority_timeout`.
+        sleep(Duration::from_millis(500)).await;
+        simulation.start_nodes(&["west-1"]);
+        sleep(REACTION_TIME).await;
+        let status = describe_cluster(simulation.get_machine("east-1")).await.unwrap();
+        let node = find_node(&status, "west-1");
+        assert!(!node.is_declared_lost && is_voting(&status, "west-1"), "status={status:?}");
+        Ok(())
+    });
+}
+
 #[test]
 fn acknowledged_declaration_survives_other_changes_of_the_map() {
     run_sequence(&[], 2, async |simulation| {
