@@ -42,9 +42,9 @@ A request saves 1.2 µs, and a barrier reply costs 0.7 µs. A busy repository se
 | --- | --- |
 | Prune once an entry's observed age exceeds its token's TTL | Not built. A revocation has only an expiry, and a pruned token that was issued during a jump would be valid again after it. |
 | A time that advances only with running time | Not built. Each downtime would delay all later pruning for good, until the list overflows. |
-| The same, but it follows a step that has lasted for 24 hours of running time | Chosen. |
+| The same, but it follows a step that has lasted for 24 hours of running time | Chosen at first, as the settled time. [Deadlines](revocation-deadlines.md) replace it. |
 
-Three clocks that are ahead for longer, or throughout a node's first hour, can still prune early. No revoked token becomes valid then, but valid ones are rejected.
+Three clocks that are ahead for longer, or throughout a node's first hour, could still prune early. No revoked token became valid then, but valid ones were rejected.
 Entries that only the clocks call expired do not count towards the limit of 50,000, so a late pruning refuses no revocation below 150,000 entries.
 
 ## Checks

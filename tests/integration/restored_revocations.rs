@@ -51,7 +51,9 @@ fn revocation_by_id_has_the_expiry_of_its_token() {
     let cluster = TestCluster::get_shared();
     let request = json!({"repository": cluster.create_remote().name});
     let issued = cluster.call_api(EAST_1, "POST", "tokens", &request).expect_json(201);
-    cluster.run_admin(&format!("token revoke --id {}", issued["id"].as_str().unwrap()));
+    let id = issued["id"].as_str().unwrap();
+    assert!(id.ends_with("7271646c"), "id={id} lacks the marker of a deadline");
+    cluster.run_admin(&format!("token revoke --id {id}"));
     let list = cluster.call_api(WEST_1, "GET", "tokens/revocations", &Value::Null).expect_json(200);
     let expected = json!({"id": issued["id"], "expires_at": issued["expires_at"]});
     assert!(list["revocations"].as_array().unwrap().contains(&expected), "list={list}");

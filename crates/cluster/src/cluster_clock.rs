@@ -3,7 +3,7 @@
 mod estimated_expiry;
 mod fresh_clocks;
 mod readings;
-mod settled_time;
+mod stored_time;
 mod token_expiry;
 mod version_6;
 
@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use self::fresh_clocks::FreshClocks;
-use self::settled_time::{SETTLED_TIME_KEY, SettledState};
+use self::stored_time::MEASURED_TIME_KEY;
 pub use self::token_expiry::ExpiryRule;
 use crate::context::read_metadata;
 use crate::rpc::{Router, Rpc, RpcResult, Service};
@@ -44,13 +44,13 @@ pub(crate) struct ClusterClock {
     measurement_lock: tokio::sync::Mutex<()>,
     peer_times: RwLock<PeerClocks>,
     fresh_clocks: FreshClocks,
-    settled_state: RwLock<Option<SettledState>>,
+    stored_time: RwLock<Option<SystemTime>>,
 }
 
 impl ClusterClock {
     pub fn load_stored(storage: &Storage) -> io::Result<Self> {
-        let settled_state = read_metadata(storage, SETTLED_TIME_KEY)?.map(SettledState::from_stored);
-        Ok(Self { settled_state: RwLock::new(settled_state), ..Self::default() })
+        let stored_time = read_metadata(storage, MEASURED_TIME_KEY)?;
+        Ok(Self { stored_time: RwLock::new(stored_time), ..Self::default() })
     }
 }
 
@@ -288,7 +288,7 @@ impl NodeContext {
             *self.cluster_clock.measurement.write() = Some((bounds, now));
             let max_time = bounds.max_time - (now - self.started_at);
             self.cluster_clock.peer_times.write().start_interval(&snapshot, max_time);
-            self.update_settled_time(bounds.confirmed_time);
+            self.update_stored_time(bounds.confirmed_time);
         }
         true
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use super::MAX_IGNORED_JUMP;
-use super::settled_time::STORE_INTERVAL;
+use super::stored_time::STORE_INTERVAL;
 use super::token_expiry::build_expiry_error;
 use crate::{Error, NodeContext, Result};
 
@@ -40,8 +40,8 @@ impl NodeContext {
 
     /// Before the first measurement, the time that the previous run has stored replaces a local clock that is behind it.
     fn check_stored_time(&self, expiry_time: SystemTime) -> Result<()> {
-        let Some(state) = *self.cluster_clock.settled_state.read() else { return Ok(()) };
-        let min_time = state.stored_time + self.started_at.elapsed();
+        let Some(stored_time) = *self.cluster_clock.stored_time.read() else { return Ok(()) };
+        let min_time = stored_time + self.started_at.elapsed();
         match min_time.duration_since(self.get_system_time()) {
             Ok(lag) if lag > MAX_IGNORED_JUMP && expiry_time <= min_time + STORE_INTERVAL => {
                 Err(Error::NoQuorum(format!(

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use refquorum_membership::{Revocations, StateUpdate, View};
-use refquorum_types::{GroupId, NodeId, QUORUM_SIZE};
+use refquorum_membership::{Pruning, Revocations, StateUpdate, View};
+use refquorum_types::{ClusterVersion, GroupId, NodeId, QUORUM_SIZE};
 use tokio::time::Instant;
 
 use super::synchronization::REVOCATION_REGISTER;
@@ -65,6 +65,29 @@ impl MembershipDriver {
         }
     }
 
+    /// Records when this node adopts each age of the list.
+    pub(super) async fn run_revocation_age_observer(self: Arc<Self>) {
+        let membership = &self.context.membership;
+        let get_age = || membership.view.load().state.revocations.age_minutes;
+        let mut view_changes = membership.view_changes.subscribe();
+        view_changes.wait_for(|()| self.context.has_version(ClusterVersion::V7)).await.ok();
+        loop {
+            let age_minutes = get_age();
+            *membership.observed_revocation_age.lock() = Some((age_minutes, Instant::now()));
+            view_changes.wait_for(|()| get_age() != age_minutes).await.ok();
+        }
+    }
+
+    fn select_pruning(&self) -> Pruning {
+        match *self.context.membership.observed_revocation_age.lock() {
+            Some((age_minutes, adopted_at)) => Pruning::from_observation(age_minutes, adopted_at.elapsed()),
+            None if self.context.has_prepared_version(ClusterVersion::V7) => {
+                Pruning::ByDeadline { age_minutes: 0 }
+            }
+            None => Pruning::ByTimeOfDay,
+        }
+    }
+
     /// Adds this node's entries and `tokens` to the register, broadcasts the list, and returns its version.
     async fn commit_revocations(
         self: &Arc<Self>,
@@ -73,15 +96,15 @@ impl MembershipDriver {
         is_restore: bool,
     ) -> Result<u64> {
         let adopted = self.context.membership.view.load().state.revocations.clone();
-        let [now, pruning_time] = [self.context.get_confirmed_time(), self.context.get_pruning_time()]
-            .map(|time| time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs());
+        let now = self.context.get_confirmed_time().duration_since(SystemTime::UNIX_EPOCH);
+        let (now, pruning) = (now.unwrap_or_default().as_secs(), self.select_pruning());
         let bypass_version = self.context.require_map()?.bypass_version;
         let edit_list = |list: &Revocations| {
             Ok(list.build_next_version(
                 &adopted,
                 tokens.iter().copied(),
                 now,
-                pruning_time,
+                pruning,
                 bypass_version,
                 is_restore,
             )?)
@@ -162,6 +185,12 @@ impl Membership {
 }
 
 impl NodeContext {
+    /// Returns the deadline for the id of a new token with `ttl`, or `None` in cluster version 6.
+    pub fn compute_token_deadline(&self, ttl: Duration) -> Option<u64> {
+        self.has_version(ClusterVersion::V7)
+            .then(|| self.membership.view.load().state.revocations.compute_deadline(ttl))
+    }
+
     /// Uses this node's list, which is current after a read.
     pub fn is_token_revoked(&self, id: u128, expires_at: u64) -> bool {
         self.membership.view.load().state.revocations.contains_token(id, expires_at)

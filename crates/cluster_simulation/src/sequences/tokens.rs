@@ -1,5 +1,8 @@
 //! The clock readings of barrier replies.
 
+use std::time::UNIX_EPOCH;
+
+use refquorum_cluster::token_id::build_token_id;
 use refquorum_cluster::{Cluster, Error};
 
 use super::*;
@@ -51,6 +54,33 @@ fn readings_of_an_earlier_barrier_accept_no_token() {
         });
         let result = end_request.await.unwrap();
         assert!(matches!(result, Err(Error::NoQuorum(_))), "result={result:?}");
+        Ok(())
+    });
+}
+
+/// B271: all clocks are ahead while two nodes each revoke a token that they have dated before the jump.
+#[test]
+fn revocation_list_ages_by_running_time_during_a_jump() {
+    run_sequence(&[], 1, async |simulation| {
+        let expires_at = (get_true_time() + TTL).duration_since(UNIX_EPOCH).unwrap().as_secs();
+        FOUNDER_NAMES.iter().for_each(|name| set_clock_offset(name, 1000 * TTL));
+        sleep(Duration::from_secs(65)).await;
+        for (index, name, expected_step) in [(1, "east-1", 1), (2, "west-1", 0)] {
+            let request = run_command(simulation.get_machine(name), async move |cluster| {
+                let deadline = cluster.context.compute_token_deadline(TTL).unwrap();
+                for deadline in [Some(deadline), None] {
+                    let ids = [index << 32, u64::MAX].map(|bits| build_token_id(bits, expires_at, deadline));
+                    cluster
+                        .membership
+                        .revoke_tokens(Credential::for_node(), &[(ids[0], expires_at)], false)
+                        .await?;
+                    assert_eq!(ids.map(|id| cluster.context.is_token_revoked(id, expires_at)), [true, false]);
+                }
+                Ok(cluster.context.compute_token_deadline(TTL).unwrap() - deadline)
+            });
+            assert_eq!(request.await.unwrap(), expected_step, "name={name}");
+        }
+        FOUNDER_NAMES.iter().for_each(|name| set_clock_offset(name, Duration::ZERO));
         Ok(())
     });
 }

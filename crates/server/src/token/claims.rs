@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
 use refquorum_cluster::Credential;
+use refquorum_cluster::token_id::build_token_id;
 use refquorum_config::KeyFingerprint;
 use refquorum_types::{ObjectId, RefName, RepositoryKey, RepositoryName};
 use serde::{Deserialize, Serialize};
@@ -13,12 +14,10 @@ use crate::error::{Error, Result};
 
 static FULL_SCOPE: LazyLock<WriteScope> =
     LazyLock::new(|| WriteScope::new(vec![RefPattern::Prefix("refs/".into())]));
-/// Ends an id whose preceding 32 bits are the expiry time of its token. The ids of releases up to 0.4.0 are all random.
-const EXPIRY_MARKER: u32 = 0x7271_6578;
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Claims {
-    /// From [`generate_id`]. It names the token in a revocation, and is not a secret.
+    /// From [`build_token_id`]. It names the token in a revocation, and is not a secret.
     pub id: [u8; 16],
     pub expiry_unix_milliseconds: u64,
     grant: Grant,
@@ -47,22 +46,13 @@ pub(crate) fn get_unix_milliseconds(time: SystemTime) -> u64 {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
-/// Returns a random id that includes `expires_at` if that fits, so that a revocation of the id alone can expire.
-fn generate_id(expires_at: u64) -> u128 {
-    let Ok(expires_at) = u32::try_from(expires_at) else { return rand::random() };
-    rand::random::<u128>() << 64 | u128::from(expires_at) << 32 | u128::from(EXPIRY_MARKER)
-}
-
-/// Returns the expiry time that [`generate_id`] has put into `id`.
-pub(crate) fn find_expiry_time(id: u128) -> Option<u64> {
-    (id as u32 == EXPIRY_MARKER).then_some(u64::from((id >> 32) as u32))
-}
-
 impl Claims {
-    pub fn new(grant: Grant, ttl: Duration, now: SystemTime) -> Self {
+    /// `deadline` is from `NodeContext::compute_token_deadline`.
+    pub fn new(grant: Grant, ttl: Duration, now: SystemTime, deadline: Option<u64>) -> Self {
         let ttl_milliseconds = u64::try_from(ttl.as_millis()).unwrap_or(u64::MAX);
         let expiry_unix_milliseconds = get_unix_milliseconds(now).saturating_add(ttl_milliseconds);
-        let id = generate_id(expiry_unix_milliseconds.div_ceil(1000)).to_be_bytes();
+        let id =
+            build_token_id(rand::random(), expiry_unix_milliseconds.div_ceil(1000), deadline).to_be_bytes();
         Self { id, expiry_unix_milliseconds, grant, base_oid: None, verifying_key: KeyFingerprint::default() }
     }
 
@@ -145,8 +135,12 @@ mod tests {
         for (key, expected) in [(None, false), (Some(build_key(1)), true), (Some(build_key(2)), false)] {
             let (name, write_scope) =
                 (RepositoryName::parse_str("a/b").unwrap(), WriteScope::new(Vec::new()));
-            let claims =
-                Claims::new(Grant::Repository { name, key, write_scope }, Duration::MAX, SystemTime::now());
+            let claims = Claims::new(
+                Grant::Repository { name, key, write_scope },
+                Duration::MAX,
+                SystemTime::now(),
+                None,
+            );
             assert_eq!(claims.check_key(&build_key(1)).is_ok(), expected, "{claims:?}");
         }
     }

@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 use aws_lc_rs::{digest, hmac};
 use base64::Engine;
 use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD};
-pub(crate) use claims::{Claims, Grant, find_expiry_time, get_unix_milliseconds};
+pub(crate) use claims::{Claims, Grant, get_unix_milliseconds};
 use http::{HeaderValue, StatusCode};
 use parking_lot::RwLock;
 use quick_cache::Weighter;
@@ -28,7 +28,7 @@ const CACHE_ENTRY_SIZE: u64 = 256;
 
 /// Returns an admin token that is valid for `ttl` on every node that has the signing key of `keys`.
 pub fn sign_admin_token(keys: &TokenKeys, ttl: Duration) -> String {
-    sign_claims(keys, &Claims::new(Grant::Admin, ttl, SystemTime::now()))
+    sign_claims(keys, &Claims::new(Grant::Admin, ttl, SystemTime::now(), None))
 }
 
 fn sign_claims(keys: &TokenKeys, claims: &Claims) -> String {
@@ -183,7 +183,7 @@ mod tests {
     fn keeps_the_expiry_and_rejects_removed_keys_when_cached() {
         let mut keys = TokenKeys::generate_new();
         let authority = TokenAuthority::new(keys.clone());
-        let claims = Claims::new(Grant::Admin, TTL, SystemTime::UNIX_EPOCH);
+        let claims = Claims::new(Grant::Admin, TTL, SystemTime::UNIX_EPOCH, None);
         let expired_header = format!("Bearer {}", authority.sign_claims(&claims)).parse().unwrap();
         let key = keys.get_signing_key().compute_fingerprint();
         for _ in 0..2 {
