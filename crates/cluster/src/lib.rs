@@ -45,6 +45,7 @@ pub use membership::*;
 pub use node::Cluster;
 pub use object_transfer::repair::wait_for_index_damage;
 pub use proxy::*;
+pub use refquorum_membership::token_id;
 pub use refquorum_replication::Selector;
 pub use refquorum_storage::Pin;
 pub use repository::*;

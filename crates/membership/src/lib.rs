@@ -18,6 +18,7 @@ mod sources;
 mod state;
 #[cfg(test)]
 mod tests;
+pub mod token_id;
 mod update;
 mod versions;
 mod view;
@@ -31,7 +32,7 @@ pub use recovery::{ClusterInventory, Inventory, RecoveredGroup, RecoveryPlan};
 pub use registration::Registration;
 pub use report::{PeerObserver, Report, ReportClass};
 pub use restart::{RestartPlan, RestartPromise, RestartState};
-pub use revocation::Revocations;
+pub use revocation::{Pruning, Revocations};
 pub use seats::{CopyKind, CopyTask, SeatTask};
 pub use sources::{SourceClaim, SourceRole, Sources};
 pub use state::{Identity, Occupancy, Phase, State};

@@ -66,6 +66,8 @@ pub(crate) struct Membership {
     has_new_address: OnceLock<bool>,
     /// The last result of `NodeContext::list_awaited_nodes`, with its time.
     awaited_nodes: parking_lot::Mutex<Option<(Instant, Vec<String>)>>,
+    /// The age of the revocation list, and when this process adopted it. `None` in cluster version 6.
+    observed_revocation_age: parking_lot::Mutex<Option<(u64, Instant)>>,
 }
 
 impl Membership {
@@ -237,6 +239,7 @@ impl MembershipDriver {
         self.context.spawn_task(self.clone().run_state_offers());
         self.context.spawn_task(self.clone().run_register_polls());
         self.context.spawn_task(self.clone().run_revocation_commits());
+        self.context.spawn_task(self.clone().run_revocation_age_observer());
         self.context.spawn_task(self.clone().run_seat_tasks());
         self.context.spawn_task(self.clone().run_removed_group_erasures());
         self.context.spawn_task(self.clone().run_rebalancer());

@@ -138,6 +138,7 @@ impl Membership {
             indexed_map_version: 0.into(),
             has_new_address: std::sync::OnceLock::new(),
             awaited_nodes: Default::default(),
+            observed_revocation_age: Default::default(),
         })
     }
 

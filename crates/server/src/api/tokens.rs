@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use http::StatusCode;
+use refquorum_cluster::token_id::find_expiry_time;
 use refquorum_types::RepositoryName;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -12,7 +13,7 @@ use super::parse_oid_field;
 use crate::call::Call;
 use crate::error::{Error, Result};
 use crate::response::{Response, build_empty_response, build_json_response};
-use crate::token::{Claims, Grant, RefPattern, WriteScope, find_expiry_time};
+use crate::token::{Claims, Grant, RefPattern, WriteScope};
 
 const DEFAULT_TTL_SECONDS: u64 = 3600;
 const MAX_TTL_SECONDS: u64 = 10 * 366 * 24 * 3600;
@@ -70,7 +71,7 @@ pub(crate) async fn issue_token(call: &Call<'_>) -> Result<Response> {
     let grant = Grant::Repository { name, key, write_scope: WriteScope::new(patterns) };
     let ttl = Duration::from_secs(ttl_seconds);
     let now = call.server.cluster.context.measure_token_time(call.credential.get_expiry_rule(), ttl).await?;
-    let mut claims = Claims::new(grant, ttl, now);
+    let mut claims = Claims::new(grant, ttl, now, call.server.cluster.context.compute_token_deadline(ttl));
     claims.base_oid =
         parse_oid_field(repository.get_object_format(), "base_oid", request.base_oid.as_deref())?;
     let token = IssuedToken {
