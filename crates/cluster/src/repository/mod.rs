@@ -12,6 +12,7 @@ mod reads;
 pub(crate) mod receipt_archive;
 mod receipt_expiry;
 pub(crate) mod receipts;
+mod signed_requests;
 mod snapshot;
 mod transfer;
 mod unshallowed_commits;
@@ -23,6 +24,7 @@ use std::sync::atomic::AtomicBool;
 use refquorum_types::{RepositoryId, RepositoryName};
 
 use self::catalog::NameCache;
+pub use self::catalog::receipts::CatalogRequest;
 pub use self::catalog::renamed::RenamedPage;
 pub use self::catalog::{MutableSettings, PurgeScope, RepositorySettings};
 use self::claims::Claims;
@@ -54,6 +56,7 @@ pub struct Repositories {
     pub(crate) claims: Arc<Claims>,
     pub(crate) collector: Arc<Collector>,
     names: NameCache,
+    signed_receipt_lock: tokio::sync::Mutex<()>,
     clone_tips: CloneTips,
     unshallowed_commits: UnshallowedCommits,
     large_update_bytes: tokio::sync::Semaphore,
@@ -73,9 +76,11 @@ impl Service for Repositories {
         router.add_rpc::<catalog::expiry::CheckExpiry>(self);
         router.add_rpc::<catalog::name_check::ListCheckedGroups>(self);
         router.add_rpc::<catalog::nameless::FindCreationNames>(self);
+        router.add_rpc::<catalog::receipts::SweepReceipts>(self);
         router.add_rpc::<catalog::renamed::ScanRenamed>(self);
         router.add_rpc::<clone_tips::RecordCloneTips>(self);
         router.add_rpc::<unshallowed_commits::ExchangeUnshallowed>(self);
+        router.add_rpc::<signed_requests::SwapSignedReceipt>(self);
         router.add_rpc::<inspection::InspectReplica>(self);
         router.add_rpc::<listing::ListNames>(self);
         router.add_rpc::<receipt_archive::FindReceipt>(self);
@@ -97,6 +102,7 @@ impl Repositories {
             names: NameCache::default(),
             large_update_bytes: tokio::sync::Semaphore::new(update::MAX_LARGE_SIZE_IN_FLIGHT),
             observed_locks: update::ObservedLocks::default(),
+            signed_receipt_lock: tokio::sync::Mutex::default(),
             clone_tips: CloneTips::default(),
             unshallowed_commits: UnshallowedCommits::default(),
             has_contention: Arc::default(),
