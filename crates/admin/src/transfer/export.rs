@@ -201,10 +201,11 @@ impl Export<'_> {
             true => {
                 let status = if clone.is_some() { "exported" } else { "unchanged" };
                 Outcome::from_success(status, format!("{} refs, generation {number}", refs.len()))
+                    .with_warnings(description.list_warnings())
             }
             false => Outcome::from_failure(
                 "unclonable",
-                format!("generation {number} is complete, but a restore would reject {}", defects.join("; ")),
+                format!("generation {number} is complete, but a restore may reject {}", defects.join("; ")),
             ),
         };
         Ok((description.id, outcome))
