@@ -33,7 +33,18 @@ six entries per hour of TTL and margin. The age and the summary are maximums, so
 ## Cost
 
 - An id has 40 random bits instead of 64. Ids can collide only within one second of expiry. At 10,000 tokens per second, one revocation in 10^8 ends a second token.
-- Admin tokens are signed offline, and have no deadline. Neither do tokens from version 6. Their entries stay until the list has 150,000.
+- Admin tokens are signed offline, and have no deadline. Neither do tokens from version 6. In a cluster that has pruned nothing under version 6, their entries stay until the list has 150,000.
   Restored entries stay until the new cluster reaches the age of the old one, or until that limit. Each adds about 24 bytes to every later revocation.
 - On overflow, the earliest expired entries are pruned by the clocks alone. That covers a valid token only if 150,000 entries expire no earlier than it does.
   Refusing instead would fill the list permanently, as in [B177](bugs/b177-revocations-by-id.md).
+
+## The entries of version 6
+
+The first version kept them permanently. At 20,000 revocations per hour and the default TTL, a list has 40,000 entries at the upgrade, so every later revocation would have rewritten twice as many.
+
+Pruning them by the clocks of the upgrade would restore one trigger of B271. But the list already has a time that has passed: `pruned_until`, which in a busy cluster is an hour old.
+While entries without a deadline remain, each commit adds its step of the age to that time, but never advances it past the clocks. The test is `entries_of_version_6_are_pruned_by_running_time`.
+An export does not include that time, so this does not prune restored entries.
+
+After a rolling upgrade from 0.6.0 with 40,000 entries, the first minute pruned 332 of them. In that one run, of a development build on a loaded machine, the median of
+15 revocations was 0.4 s with 40,000 entries, 0.6 s with 80,000 and 1.1 s with 150,000.

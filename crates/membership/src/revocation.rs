@@ -45,7 +45,7 @@ pub struct Revocations {
     pub version: u64,
     /// The Unix time at which each token expires.
     expiry_times: BTreeMap<u128, u64>,
-    /// The latest expiry time of an entry that was pruned regardless of a deadline. Every token that expires no
+    /// At least the expiry time of each entry that was pruned regardless of a deadline. Every token that expires no
     /// later counts as revoked.
     #[serde(with = "refquorum_types::added_field")]
     pruned_until: u64,
@@ -135,7 +135,10 @@ impl Revocations {
         let is_full = count_entries(&self.expiry_times, true, 0) > MAX_REVOCATION_COUNT;
         let end_time = now.saturating_sub(if is_full { 0 } else { EXPIRY_MARGIN_SECONDS });
         let Pruning::ByDeadline { age_minutes } = pruning else { return self.prune_by_expiry(end_time) };
-        self.age_minutes = self.age_minutes.max(age_minutes);
+        if age_minutes > self.age_minutes {
+            self.advance_pruned_until((age_minutes - self.age_minutes) * 60, end_time);
+            self.age_minutes = age_minutes;
+        }
         self.expiry_times.retain(|id, time| match find_deadline(*id) {
             Some(deadline) if deadline < self.age_minutes && *time < end_time => {
                 self.pruned_deadline = self.pruned_deadline.max(deadline);
@@ -144,6 +147,21 @@ impl Revocations {
             }
             _ => true,
         });
+    }
+
+    /// Prunes entries without a deadline, such as those of cluster version 6. The true time had passed `pruned_until`
+    /// before `elapsed_seconds` of running time, so it has passed their sum, whatever the clocks show.
+    fn advance_pruned_until(&mut self, elapsed_seconds: u64, end_time: u64) {
+        let entries = self.expiry_times.iter().filter(|(id, _)| find_deadline(**id).is_none());
+        let last_expiry_time = entries.map(|(_, time)| *time).filter(|time| *time != UNKNOWN_EXPIRY).max();
+        if let Some(last_expiry_time) = last_expiry_time
+            && (1..end_time).contains(&self.pruned_until)
+        {
+            self.pruned_until = (self.pruned_until + elapsed_seconds)
+                .min(last_expiry_time)
+                .clamp(self.pruned_until, end_time - 1);
+            self.prune_by_expiry(self.pruned_until + 1);
+        }
     }
 
     /// Prunes the earliest entries in excess of `MAX_RESTORED_REVOCATION_COUNT`, if they have expired at `now`.

@@ -85,3 +85,27 @@ fn overflow_prunes_only_the_earliest_entries() {
     assert!(list.contains_token(1, 1) && list.contains_token(0, START_TIME));
     assert!(!list.contains_token(u128::MAX, 2));
 }
+
+#[test]
+fn entries_of_version_6_are_pruned_by_running_time() {
+    let build_token = |random_bits, expires_at| (build_token_id(random_bits, expires_at, None), expires_at);
+    let tokens =
+        [START_TIME - HOUR - 1, START_TIME + HOUR, START_TIME + 100 * HOUR].map(|time| build_token(0, time));
+    for (offset_hours, expected_count) in [(0, 1), (720, 1), (-720, 2)] {
+        let list = Revocations::default();
+        let list = list.build_next_version(&list, tokens, START_TIME, Pruning::ByTimeOfDay, 0, false);
+        let mut list = list.unwrap().unwrap();
+        for step_index in 1..=18 {
+            let true_time = START_TIME + step_index * STEP.as_secs();
+            let now = true_time.strict_add_signed(offset_hours * HOUR as i64);
+            let next = revoke_tokens(&list, &[(step_index.into(), UNKNOWN_EXPIRY)], now, STEP);
+            assert!(next.merge_list(&list).is_none());
+            assert!(tokens.iter().all(|(id, expires_at)| next.contains_token(*id, *expires_at)));
+            let (valid_id, expires_at) = build_token(1, true_time + 1);
+            assert!(!next.contains_token(valid_id, expires_at), "offset_hours={offset_hours}");
+            list = next;
+        }
+        let entry_count = count_entries(&list.expiry_times, true, 0);
+        assert_eq!(entry_count, expected_count, "offset_hours={offset_hours}");
+    }
+}
