@@ -237,17 +237,35 @@ mod tests {
 
     #[test]
     fn repeats_no_change_of_settings_whose_outcome_is_unknown() {
-        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let urls = vec![format!("http://{}", listener.local_addr().unwrap())];
-        let client = Client::new(refquorum_client::create_agent(None).unwrap(), urls, "token".into(), None);
-        std::thread::spawn(move || listener.accept().unwrap().0.read_exact(&mut [0]));
-        let error = client
-            .send_settings(
-                &RepositoryName::parse_str("a/b").unwrap(),
-                &serde_json::json!({"max_stored_size": null}),
-            )
-            .unwrap_err();
-        assert!(!is_push_retryable(&error), "error={error}");
+        for cluster_version in [6, 7] {
+            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            let urls = vec![format!("http://{}", listener.local_addr().unwrap())];
+            let client =
+                Client::new(refquorum_client::create_agent(None).unwrap(), urls, "token".into(), None);
+            let server = std::thread::spawn(move || {
+                use std::io::{BufRead, BufReader, Write};
+                // The client reads the cluster version before its first write.
+                let mut socket = listener.accept().unwrap().0;
+                BufReader::new(&socket).lines().find(|line| line.as_ref().unwrap().is_empty());
+                write!(
+                    socket,
+                    "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{{\"cluster_version\": {cluster_version}}}"
+                )
+                .unwrap();
+                drop(socket);
+                let mut method = [0; 5];
+                listener.accept().unwrap().0.read_exact(&mut method).unwrap();
+                method
+            });
+            let error = client
+                .send_settings(
+                    &RepositoryName::parse_str("a/b").unwrap(),
+                    &serde_json::json!({"max_stored_size": null}),
+                )
+                .unwrap_err();
+            assert!(!is_push_retryable(&error), "cluster_version={cluster_version}, error={error}");
+            assert_eq!(&server.join().unwrap(), b"PATCH");
+        }
     }
 
     #[test]
