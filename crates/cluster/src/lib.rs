@@ -57,6 +57,7 @@ pub use object_transfer::repair::wait_for_index_damage;
 pub use proxy::{Forwarded, Proxy, ProxyHandler, ProxyLimit, UndeclaredWrite};
 pub use recovery::command::RecoveryReport;
 pub use recovery::unreadable_refs::{RelatedRef, UnreadableRef};
+pub use refquorum_membership::token_id;
 pub use refquorum_replication::Selector;
 pub use refquorum_storage::Pin;
 pub use replica_host::intents::ProxiedWrite;

@@ -1,6 +1,8 @@
 //! This node's copy of the list of revoked tokens.
 
-use refquorum_types::NodeId;
+use std::time::Duration;
+
+use refquorum_types::{ClusterVersion, NodeId};
 
 use super::Membership;
 use crate::NodeContext;
@@ -19,6 +21,12 @@ impl Membership {
 }
 
 impl NodeContext {
+    /// Returns the deadline for the id of a new token with `ttl`, or `None` in cluster version 6.
+    pub fn compute_token_deadline(&self, ttl: Duration) -> Option<u64> {
+        self.has_version(ClusterVersion::V7)
+            .then(|| self.membership.view.load().state.revocations.compute_deadline(ttl))
+    }
+
     /// Uses this node's list, which is current after a read.
     pub fn is_token_revoked(&self, id: u128, expires_at: u64) -> bool {
         self.membership.view.load().state.revocations.contains_token(id, expires_at)

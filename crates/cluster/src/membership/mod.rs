@@ -72,6 +72,7 @@ pub(crate) fn start_jobs(driver: &Arc<MembershipDriver>) {
     context.spawn_job(synchronization::STATE_OFFER_JOB, driver, MembershipDriver::offer_state);
     context.spawn_job(synchronization::REGISTER_POLL_JOB, driver, MembershipDriver::poll_registers);
     context.spawn_job(revocation::REVOCATION_COMMIT_JOB, driver, MembershipDriver::commit_merged_revocations);
+    context.spawn_job(revocation::REVOCATION_AGE_JOB, driver, MembershipDriver::observe_revocation_age);
     context.spawn_job(rebalancer::REBALANCER_JOB, driver, MembershipDriver::rebalance_seats);
     context.spawn_job(upgrade::UPGRADE_JOB, driver, MembershipDriver::advance_upgrade);
 }
