@@ -143,6 +143,7 @@ impl<'a> AdminRoute<'a> {
             Self::ActivateNode(_) => (System, Write, Empty, &[]),
             Self::RemoveNode(_) => (System, Write, Empty, &[]),
             Self::RecoverGroups => (SystemRepair, Write, Buffered, &[]),
+            Self::UpgradeCluster => (System, Write, Empty, &[]),
             Self::ListDivergences => (DivergedSystem, Query, Empty, &[]),
             Self::ResolveDivergence => (SystemRepair, Write, Buffered, &[]),
             Self::CreateDedication(_) => (System, Write, Buffered, &[]),

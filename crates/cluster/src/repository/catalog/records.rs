@@ -53,6 +53,9 @@ pub(crate) struct CatalogEntry {
     pub(super) initial_transfer_state: Option<TransferState>,
 }
 
+#[cfg(test)]
+refquorum_golden::register_type!("catalog-entry", CatalogEntry);
+
 /// The value of the root register. It is absent until the first rename, deletion or change of the settings.
 /// Each `nonce` makes a value unique, so that a rewrite fails the renames and undeletions in progress.
 #[derive(Clone, Serialize, Deserialize)]
@@ -73,6 +76,9 @@ pub(super) enum Root {
         nonce: u64,
     },
 }
+
+#[cfg(test)]
+refquorum_golden::register_type!("root", Root);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct RootRecord {
