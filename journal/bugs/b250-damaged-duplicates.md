@@ -7,6 +7,7 @@
 | --- | --- |
 | Insertion: pushes, JSON commits, attachments, peer fetches, seat copies | The stored entry is verified before the new objects become visible, and a damaged one is replaced whole. |
 | A large push: the replica had the new value, or the generated pack omitted the object | The replica downloads and inserts the pushed pack. |
+| An attachment that is deferred, or precedes an erasure | Its duplicates are verified on arrival. A damaged one prevents the vote until its repair. |
 | Packing of the young tier, and merges | The oldest packed entry is verified. If it is damaged, the duplicate becomes its repaired copy. |
 | Collection of the young tier, and of the packs | The same |
 | A repair, which asked only peers | It first tries the local duplicates. |
@@ -46,4 +47,5 @@ A generated pack could turn an edited whole blob into a delta. Now the peers sto
 - A push does not verify the stored objects that it only links to or uses as delta bases. The scrub does.
 - A large push is proposed once three replicas have inserted its pack. A further replica that already had the new value can vote before its own download ends.
 - In cluster version 6, a replica that has the new value of a large push downloads and verifies nothing.
-- A replica that discards an attachment, because it has expired or precedes an erasure, fetches only the objects that it lacks.
+- A replica that never receives an attachment, because another coordinator completes the transaction, fetches only the objects that it lacks.
+- The blocking pool of a node verifies the large duplicates of at most 64 frames. The node drops further ones, and their senders repeat them.

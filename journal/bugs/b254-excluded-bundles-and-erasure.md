@@ -2,18 +2,23 @@
 
 - **Finder:** an independent tester (a model).
 - **Symptom:** a node started from an image that preceded an erasure, after a recovery had excluded it, and saved the erased ref. A repeated purge also did not find a bundle that was saved after it (B239).
-- **Fix:** the node omits a value if it has never heard of an erasure with a retention of 0, that erasure happened in the node's own generation, and the recovered replicas have a later version of the ref and no unpurged history entry up to the version of the value.
-  It saves any other value. The log, a metric with an alert, each later erasure, and a purge of the name report the bundle.
+- **Fix:** after an erasure, its coordinator writes a hash of the name, version and oid of each replaced value whose object it has removed to the register `refs/.erased-values`.
+  The node omits a value only if a member has that hash and a later version of the ref. It saves any other value. The log, a metric with an alert, each later erasure, and a purge of the name report the bundle.
+  The purge of a renamed repository leaves a hash of its id in the register `purged-ids` of the name, so a repetition finds a bundle under any earlier name.
 
 | Option | Result |
 | --- | --- |
 | Save no bundle after a missed erasure, or let an erasure delete bundles | Rejected. An unrelated erasure would destroy the only copy of an acknowledged update. |
 | Omit each value whose ref has a later version | Rejected. The recovered replicas use the versions of the excluded updates again. |
-| Require only that the erasure precedes the latest recovery | The first design. It is wrong for an erasure between two recoveries, so the map now names the generation that a recovery ends. |
-| Assume that a replica with the horizon has all earlier updates | The second design. An independent reviewer (a model) recovered from one replica that had the horizon but had missed an acknowledged push. After three further pushes, the bundle omitted its only copy. The member now checks its history too. |
+| Require only that the erasure precedes the latest recovery | The first design. It is wrong for an erasure between two recoveries. |
+| Assume that a replica with the horizon has all earlier updates | The second design. An independent reviewer (a model) recovered from one replica that had the horizon but had missed an acknowledged push. After three further pushes, the bundle omitted its only copy. |
+| Also require that the member has no unpurged entry of that version | The third design. An absent entry proves nothing once the history has expired or been purged. It also omitted a value that was replaced but still reachable. |
+| Record the version of each ref at the erasure | Rejected. The size grows with the refs, and a write of a directory raises a version without replacing the value. |
 | Record bundles in the index or the map | Rejected. The record would lack the bundles of 0.6.0, be lost in a rebuild or recovery, and outlive a file that an operator deletes. The paths have the id and the name. |
 
-- **Cost:** one request per differing repository, and one more per 4,096 refs after a missed erasure. A purge that finds nothing sends one request to each node.
-- **Limits:** a completed purge finds a later bundle only under the name that the excluded node knew, and only on a responsive node.
-  The history check needs the entries since the recovery. If they have expired or been purged, or the member has missed their updates, the bundle omits an update that every source had missed before the erasure.
-- **Tests:** `sequences::excluded_bundles`.
+- **Cost:** an erasure scans the coordinator's history, and commits one more transaction of at most 16 KiB. The excluded node sends one request per 4,096 refs of a differing repository.
+  The purge of a renamed repository commits one more transaction. A purge that finds nothing sends one request to each node.
+- **Limits:** a repeated purge finds a bundle only on a responsive node. A name keeps the last 1,024 ids.
+  An erasure examines the newest 65,536 entries of its coordinator, and the register keeps 2,048 hashes. An interrupted erasure records nothing. An erased value without a hash is saved and reported.
+  An omitted value takes its ancestors with it, unless a saved ref reaches them.
+- **Tests:** `sequences::excluded_bundles`, `recovery::bundle_files`.

@@ -232,12 +232,7 @@ impl ClusterMap {
             }
             map.predecessors.insert(id, predecessors);
             map.pending_moves.remove(&id);
-            let previous_generation = (self.cluster_version >= refquorum_types::ClusterVersion::V7)
-                .then(|| self.recoveries.get(&id).map_or(0, |previous| previous.generation));
-            map.recoveries.insert(
-                id,
-                Recovery { epoch, generation, sources: Some(sources.clone()), previous_generation },
-            );
+            map.recoveries.insert(id, Recovery { epoch, generation, sources: Some(sources.clone()) });
         }
         map.predecessors.retain(|_, predecessors| !predecessors.is_empty());
         Ok(map)

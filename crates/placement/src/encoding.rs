@@ -40,8 +40,6 @@ pub(crate) struct EncodedMap {
     #[serde(with = "refquorum_types::added_field")]
     cluster_version: ClusterVersion,
     #[serde(with = "refquorum_types::added_field")]
-    previous_generations: BTreeMap<GroupId, u64>,
-    #[serde(with = "refquorum_types::added_field")]
     prepared_version: ClusterVersion,
     unknown_fields: UnknownFields,
 }
@@ -99,10 +97,6 @@ impl From<ClusterMap> for EncodedMap {
             pending_moves: pending_moves.collect(),
             recoveries: recoveries.clone().map(|(id, recovery)| (*id, recovery.epoch, Vec::new())).collect(),
             generations: recoveries.clone().map(|(id, recovery)| (*id, recovery.generation)).collect(),
-            previous_generations: recoveries
-                .clone()
-                .filter_map(|(id, recovery)| Some((*id, recovery.previous_generation?)))
-                .collect(),
             recovery_sources: recoveries
                 .filter_map(|(id, recovery)| Some((*id, recovery.sources.clone()?)))
                 .collect(),
@@ -157,8 +151,7 @@ impl TryFrom<EncodedMap> for ClusterMap {
             map.get_group(group).ok_or(PlacementError::UnknownGroup(group))?;
             let generation = encoded.generations.get(&group).copied().unwrap_or(0);
             let sources = encoded.recovery_sources.get(&group).cloned();
-            let previous_generation = encoded.previous_generations.get(&group).copied();
-            map.recoveries.insert(group, Recovery { epoch, generation, sources, previous_generation });
+            map.recoveries.insert(group, Recovery { epoch, generation, sources });
         }
         for (&group, predecessors) in &encoded.predecessors {
             map.get_group(group).ok_or(PlacementError::UnknownGroup(group))?;

@@ -83,8 +83,6 @@ pub struct Recovery {
     pub generation: u64,
     /// The nodes whose earlier data starts the generation, with their storage ids. `None` once a majority has voted.
     pub sources: Option<BTreeMap<NodeId, u64>>,
-    /// The generation that the recovery has ended. `None` before cluster version 7.
-    pub previous_generation: Option<u64>,
 }
 
 /// The nodes of a cluster and the seats of its placement groups. Change it only through its methods.

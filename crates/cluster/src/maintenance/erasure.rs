@@ -131,8 +131,13 @@ impl ConfirmedRepository {
     /// Like [`Self::collect_garbage`] on every replica, after which no node has the bytes of a removed object.
     /// Returns the replicas in the order of their names.
     pub async fn erase_garbage(&self, retention: Option<Duration>) -> Result<Vec<ReplicaErasure>> {
+        let candidates = self.list_erasure_candidates().await?;
         self.purge_history(retention, true).await?;
         let result = self.repositories.collector.erase_garbage(vec![self.get_id().clone()], retention).await;
+        // A full disk can refuse this write, and must not prevent an erasure.
+        if let Err(error) = self.record_erased_values(candidates).await {
+            tracing::warn!(repository = ?self.get_id(), %error, "cannot record the erased values");
+        }
         result.map_err(|failures| Error::OutcomeUnknown(format!("{failures}; repeat the collection")))
     }
 }

@@ -192,7 +192,7 @@ impl Service for MembershipDriver {
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
         router.add_rpc::<administration::DescribeNode>(self);
         router.add_rpc::<declaration::RecordDeclaration>(self);
-        router.add_rpc::<crate::recovery::erased_refs::FindPurgedVersions>(self);
+        router.add_rpc::<crate::recovery::erased_refs::FindErasedValues>(self);
         router.add_rpc::<crate::recovery::excluded_data::CompareRefs>(self);
         router.add_rpc::<crate::recovery::excluded_history::FindKnownEntries>(self);
         router.add_rpc::<founding::PromiseFounding>(self);

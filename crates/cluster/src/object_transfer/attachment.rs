@@ -28,10 +28,17 @@ pub(crate) struct PinnedObjects {
 }
 
 pub(crate) struct Attachment {
-    pub bytes: Bytes,
-    pub received_at: Instant,
+    bytes: Bytes,
+    received_at: Instant,
     /// That of the sender's replica.
-    pub erasure_count: u64,
+    erasure_count: u64,
+    has_verified_duplicates: bool,
+}
+
+impl Attachment {
+    pub fn new(bytes: Bytes, erasure_count: u64) -> Self {
+        Self { bytes, received_at: Instant::now(), erasure_count, has_verified_duplicates: false }
+    }
 }
 
 /// Attachments that arrived without their prerequisites, oldest first. Without them, a replica that missed
@@ -63,30 +70,40 @@ pub(crate) fn encode_attachment(pack: &IndexedPack) -> Option<Bytes> {
         .then(|| [&encode_value(&pack.manifest)[..], data].concat().into())
 }
 
+fn decode_attachment(bytes: &Bytes) -> Result<IndexedPack, InsertError> {
+    let (manifest, data) =
+        decode_prefix(bytes).map_err(|error| InsertError::InvalidManifest(error.to_string()))?;
+    Ok(IndexedPack { manifest, data: PackData::Memory(bytes.slice_ref(data)) })
+}
+
 /// Stores an attachment and returns its commits, or defers it. After a failure, the replica fetches the objects.
 /// Returns the attachment itself if `verification` does not permit the time for its duplicates.
 pub(crate) fn try_store_attachment(
     target: &TransferTarget,
-    attachment: Attachment,
+    mut attachment: Attachment,
     verification: Verification,
 ) -> Result<Option<PinnedObjects>, Attachment> {
+    let Ok(permit) = target.gate.acquire_permit() else { return Ok(None) };
     // An erasure that the sender did not know of may have removed these objects.
-    let permit = target.gate.acquire_permit().ok();
-    let Some(_permit) = permit.filter(|permit| permit.erasure_count <= attachment.erasure_count) else {
-        return Ok(None);
-    };
-    let result = decode_prefix(&attachment.bytes)
-        .map_err(|error| InsertError::InvalidManifest(error.to_string()))
-        .map(|(manifest, data)| IndexedPack {
-            manifest,
-            data: PackData::Memory(attachment.bytes.slice_ref(data)),
-        })
-        .and_then(|pack| {
+    let mut result = match permit.erasure_count <= attachment.erasure_count {
+        true => decode_attachment(&attachment.bytes).and_then(|pack| {
             let commits =
                 pack.manifest.entries.iter().filter(|entry| entry.header.kind == ObjectKind::Commit);
             let oids = commits.map(|entry| entry.oid).collect();
-            Ok(PinnedObjects { pin: target.objects.insert_replicated_pack(pack, verification)?, oids })
-        });
+            Ok(Some(PinnedObjects { pin: target.objects.insert_replicated_pack(pack, verification)?, oids }))
+        }),
+        false => Ok(None),
+    };
+    // The replica can vote without this attachment, after a fetch that omits the stored objects.
+    if !attachment.has_verified_duplicates
+        && matches!(result, Ok(None) | Err(InsertError::MissingPrerequisites(_)))
+    {
+        let pack = decode_attachment(&attachment.bytes);
+        match pack.and_then(|pack| target.objects.verify_duplicates(&pack, verification)) {
+            Ok(()) => attachment.has_verified_duplicates = true,
+            Err(error) => result = Err(error),
+        }
+    }
     match &result {
         Ok(_) => {}
         Err(InsertError::WouldBlock) => return Err(attachment),
@@ -104,7 +121,7 @@ pub(crate) fn try_store_attachment(
         Err(InsertError::Io(error)) if error.kind() == std::io::ErrorKind::StorageFull => {}
         Err(error) => tracing::warn!(repository = ?target.id, %error, "cannot store a replicated pack"),
     }
-    Ok(result.ok())
+    Ok(result.ok().flatten())
 }
 
 /// Like [`try_store_attachment`], for any duplicates. Blocks.

@@ -3,6 +3,7 @@
 //! Their paths are the only record of them. That record survives a rebuild of the index, covers the bundles of all
 //! releases, and ends when an operator deletes the file.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -19,9 +20,19 @@ use crate::{Error, Result};
 
 const DIRECTORY_NAME: &str = "excluded";
 
+pub(crate) type RepositoryHash = [u8; 16];
+
+pub(crate) fn hash_repository(repository: &RepositoryId) -> RepositoryHash {
+    xxh3_128(&encode_value(repository)).to_be_bytes()
+}
+
+fn build_hash_directory(data_directory: &Path, hash: RepositoryHash) -> PathBuf {
+    data_directory.join(DIRECTORY_NAME).join(format!("{:032x}", u128::from_be_bytes(hash)))
+}
+
 /// Returns the directory for the bundles of `repository`, which may not exist.
 pub(crate) fn build_bundle_directory(data_directory: &Path, repository: &RepositoryId) -> PathBuf {
-    data_directory.join(DIRECTORY_NAME).join(format!("{:032x}", xxh3_128(&encode_value(repository))))
+    build_hash_directory(data_directory, hash_repository(repository))
 }
 
 fn encode_name(name: Option<&RepositoryName>) -> String {
@@ -49,10 +60,11 @@ pub(crate) fn list_bundles(data_directory: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(directories.iter().map(|directory| list_paths(directory)).collect::<io::Result<Vec<_>>>()?.concat())
 }
 
-/// Asks for the paths of the bundles that were saved under `name`. Needs cluster version 7.
+/// Asks for the paths of the bundles that were saved under `name` or belong to `purged_ids`. Needs cluster version 7.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct FindBundles {
     name: RepositoryName,
+    purged_ids: Vec<RepositoryHash>,
     ignored_repository: Option<RepositoryId>,
 }
 
@@ -67,12 +79,17 @@ impl Rpc for FindBundles {
             let ignored_directory =
                 self.ignored_repository.map(|id| build_bundle_directory(&data_directory, &id));
             let name = encode_name(Some(&self.name));
-            let is_match = |path: &PathBuf| {
+            let has_name = |path: &PathBuf| {
                 path.parent() != ignored_directory.as_deref()
                     && path.file_name().and_then(|file_name| file_name.to_str()?.rsplitn(3, '.').nth(2))
                         == Some(&name)
             };
-            let paths = list_bundles(&data_directory)?.into_iter().filter(is_match);
+            let purged_directories: BTreeSet<_> =
+                self.purged_ids.iter().map(|hash| build_hash_directory(&data_directory, *hash)).collect();
+            let is_purged =
+                |path: &PathBuf| path.parent().is_some_and(|parent| purged_directories.contains(parent));
+            let paths =
+                list_bundles(&data_directory)?.into_iter().filter(|path| has_name(path) || is_purged(path));
             Ok(paths.map(|path| path.display().to_string()).collect())
         };
         collector.context.run_blocking(find_bundles).await
@@ -80,11 +97,12 @@ impl Rpc for FindBundles {
 }
 
 impl Collector {
-    /// Fails if a responsive node has a bundle under `name`, other than of `live_repository`. A node can save one after
-    /// a purge has removed the records that lead from the name to its repository.
+    /// Fails if a responsive node cannot list its bundles, has one of `purged_ids`, or has one under `name` other than of
+    /// `live_repository`. A node can save one after a purge has removed the catalog entry.
     pub(crate) async fn check_bundles_of_name(
         self: &Arc<Self>,
         name: &RepositoryName,
+        purged_ids: Vec<RepositoryHash>,
         live_repository: Option<RepositoryId>,
     ) -> Result<()> {
         let Some(map) =
@@ -92,23 +110,57 @@ impl Collector {
         else {
             return Ok(());
         };
-        let request = FindBundles { name: name.clone(), ignored_repository: live_repository };
+        let request = FindBundles { name: name.clone(), purged_ids, ignored_repository: live_repository };
         let nodes: Vec<_> =
             map.nodes.iter().filter(|node| self.context.is_node_responsive(node.id)).collect();
         let calls: Vec<_> = nodes.iter().map(|node| self.call_node(node.id, request.clone())).collect();
-        let mut locations = Vec::new();
+        let mut failures = Vec::new();
         for (node, result) in nodes.iter().zip(join_all(calls).await) {
             match result {
-                Ok(paths) => locations.extend(paths.iter().map(|path| format!("{path} on {}", node.name))),
-                Err(error) => tracing::warn!(node = node.name, %error, "cannot list the excluded bundles"),
+                Ok(paths) => {
+                    failures.extend(paths.iter().map(|path| format!("delete {path} on {}", node.name)))
+                }
+                Err(error) => failures
+                    .push(format!("repeat the purge once {} can list its bundles ({error})", node.name)),
             }
         }
-        if locations.is_empty() {
+        if failures.is_empty() {
             return Ok(());
         }
         Err(Error::OutcomeUnknown(format!(
-            "{name} has nothing left to purge, except for bundles that a recovery saved under that name: {}; delete them",
-            locations.join(", ")
+            "{name} has nothing left to purge, except for bundles that a recovery may have saved under that name: {}",
+            failures.join("; ")
         )))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_node::{TestNode, wait_until};
+    use crate::{Credential, PurgeScope};
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn repeated_purge_reports_a_bundle_under_an_earlier_name() {
+        let nodes = TestNode::start_cluster().await;
+        let id = TestNode::create_repository(&nodes).await[0].get_id().clone();
+        let (cluster, credential) = (&nodes[0].cluster, Credential::for_node());
+        let count_peers = || cluster.context.list_responsive_replicas(id.group).len();
+        wait_until("the coordinator knows of four voting peers", || count_peers() == 4).await;
+        let [old_name, new_name, other_name] = ["owner/name", "owner/renamed", "owner/other"]
+            .map(|name| RepositoryName::parse_str(name).unwrap());
+        cluster.repositories.rename_repository(credential, &old_name, &new_name).await.unwrap();
+        let purge_name = |name| cluster.repositories.purge_repositories(credential, name, PurgeScope::All);
+        purge_name(&new_name).await.unwrap();
+
+        let directory = build_bundle_directory(&nodes[1].cluster.context.config.data_directory, &id);
+        let file_name = build_file_name(Some(&old_name), 0);
+        fs::create_dir_all(&directory).unwrap();
+        fs::write(directory.join(&file_name), "").unwrap();
+        let message = purge_name(&new_name).await.unwrap_err().to_string();
+        assert!(message.contains(&file_name), "message={message}");
+        assert!(matches!(purge_name(&other_name).await, Err(Error::RepositoryNotFound(_))));
+        fs::remove_dir_all(directory).unwrap();
+        assert!(matches!(purge_name(&new_name).await, Err(Error::RepositoryNotFound(_))));
     }
 }

@@ -157,13 +157,8 @@ impl MembershipDriver {
         self: &Arc<Self>,
         map: &ClusterMap,
         group: GroupId,
-        own_generation: u64,
     ) -> RpcResult<()> {
-        let recovery = map.recoveries.get(&group);
-        let generation = recovery.map_or(0, |recovery| recovery.generation);
-        let end_epoch = recovery
-            .filter(|recovery| recovery.previous_generation == Some(own_generation))
-            .map(|recovery| recovery.epoch);
+        let generation = map.recoveries.get(&group).map_or(0, |recovery| recovery.generation);
         self.context.storage.wait_until_indexed(self.context.storage.get_last_position()).await;
         let mut start_after = None;
         loop {
@@ -189,7 +184,7 @@ impl MembershipDriver {
                 self.list_differing_repositories(map, CompareRefs { group, generation, hashes }).await?;
             for repository in repositories {
                 let (mut refs, may_have_erased_objects) =
-                    self.list_unerased_refs(&repository, member, end_epoch).await?;
+                    self.list_unerased_refs(&repository, member).await?;
                 refs.extend(self.list_excluded_values(&repository, member).await?);
                 let driver = self.clone();
                 let save_bundle = move || driver.save_bundle(&repository, refs, may_have_erased_objects);

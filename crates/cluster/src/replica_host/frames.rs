@@ -21,6 +21,9 @@ const EPOCH_TIMEOUT: Duration = Duration::from_millis(200);
 /// Bounds the frames that wait for a large replica to load, or for their epoch. Further ones are dropped.
 pub(super) const MAX_WAITING_FRAME_COUNT: usize = 1024;
 
+/// Bounds the frames whose duplicates the blocking pool verifies. Further ones are dropped, and their senders repeat them.
+pub(super) const MAX_VERIFYING_FRAME_COUNT: usize = 64;
+
 /// The header of a frame.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Envelope {
@@ -139,15 +142,16 @@ impl ReplicaHost {
             // A replica whose disk cannot keep up stops voting, and catches up later.
             return;
         } else {
-            let received_at = tokio::time::Instant::now();
-            let attachment = Attachment { bytes: attachment, received_at, erasure_count };
+            let attachment = Attachment::new(attachment, erasure_count);
             match try_store_attachment(&handle.transfer, attachment, Verification::Bounded) {
                 Ok(objects) => objects,
                 Err(attachment) => {
+                    let Ok(permit) = self.verifying_frames.clone().try_acquire_owned() else { return };
                     let (replicas, handle) = (self.clone(), handle.clone());
                     self.context.run_in_pool(BlockingPool::NormalPriority, move || {
                         let objects = store_attachment(&handle.transfer, attachment);
                         replicas.submit_events(&handle, [Event::Message { sender, epoch, message, objects }]);
+                        drop(permit);
                     });
                     return;
                 }

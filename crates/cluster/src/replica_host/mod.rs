@@ -1,5 +1,7 @@
 //! The replicas that are in memory, and the host that connects each one to storage and transport.
 
+#[cfg(test)]
+mod attachment_tests;
 mod driver;
 pub(crate) mod frames;
 mod host;
@@ -43,6 +45,7 @@ pub(crate) struct ReplicaHost {
     timers: Timers,
     revocations: RevocationTracker,
     waiting_frames: Arc<Semaphore>,
+    verifying_frames: Arc<Semaphore>,
 }
 
 impl Service for ReplicaHost {
@@ -70,6 +73,7 @@ impl ReplicaHost {
             timers: Timers::default(),
             revocations: RevocationTracker::default(),
             waiting_frames: Arc::new(Semaphore::new(frames::MAX_WAITING_FRAME_COUNT)),
+            verifying_frames: Arc::new(Semaphore::new(frames::MAX_VERIFYING_FRAME_COUNT)),
         }
     }
 

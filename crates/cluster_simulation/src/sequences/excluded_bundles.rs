@@ -28,6 +28,21 @@ impl Simulation {
         sleep(REACTION_TIME).await;
     }
 
+    /// Returns the error of a purge of `name` through west-2.
+    async fn get_purge_error(&self, name: &'static str) -> String {
+        let purge = run_command(self.get_machine("west-2"), async move |cluster| {
+            let (name, scope) =
+                (RepositoryName::parse_str(name).unwrap(), refquorum_cluster::PurgeScope::All);
+            Ok(cluster
+                .repositories
+                .purge_repositories(Credential::for_node(), &name, scope)
+                .await
+                .unwrap_err()
+                .to_string())
+        });
+        purge.await.unwrap()
+    }
+
     fn has_bundled_ref(&self, oid: &str) -> bool {
         let list_paths =
             |path| std::fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path());
@@ -81,25 +96,66 @@ fn bundle_keeps_an_excluded_update_despite_an_erasure_after_the_recovery() {
 
 #[test]
 fn bundle_keeps_an_update_that_the_recovery_source_missed_before_an_erasure() {
+    for has_history in [true, false] {
+        run_sequence(&[], 1, async move |simulation| {
+            simulation.push_commit("east-1", REPOSITORY, true).await?;
+            sleep(REACTION_TIME).await;
+            simulation.set_loss_filter(|_, receiver, _| receiver == "far-1");
+            let excluded_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
+            sleep(REACTION_TIME).await;
+            simulation.get_machine("east-1").kill_process();
+            // far-1 applies the horizon of the erasure without a catch-up.
+            simulation.set_loss_filter(|_, receiver, message| {
+                receiver == "far-1" && !matches!(message, Message::Accept { .. } | Message::Commit { .. })
+            });
+            assert!(!simulation.try_erasure().await);
+            simulation.exclude_east_1(&["east-2", "west-1", "west-2"]).await;
+            assert_ne!(simulation.read_branch("far-1", REPOSITORY).await?, Some(excluded_oid.clone()));
+            for _ in 0..3 {
+                simulation.push_commit("far-1", REPOSITORY, true).await?;
+            }
+            if !has_history {
+                sleep(Duration::from_mins(1)).await;
+                let collection = run_command(simulation.get_machine("far-1"), async |cluster| {
+                    let name = RepositoryName::parse_str(REPOSITORY).unwrap();
+                    let repository = cluster.repositories.open_repository(&name, 0).await?;
+                    let confirmed = repository.confirm_write(Credential::for_node()).await?;
+                    // The erasure reaches all nodes except east-1.
+                    Ok(confirmed.erase_garbage(Some(Duration::from_secs(1))).await.unwrap_err().to_string())
+                });
+                assert!(collection.await.unwrap().contains("not erased from east-1"));
+                sleep(REACTION_TIME).await;
+            }
+            simulation.settle_cluster().await?;
+            assert!(simulation.has_bundled_ref(&excluded_oid), "has_history={has_history}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn bundle_keeps_a_replaced_value_that_an_erasure_left_reachable() {
     run_sequence(&[], 1, async |simulation| {
-        simulation.push_commit("east-1", REPOSITORY, true).await?;
-        sleep(REACTION_TIME).await;
-        simulation.set_loss_filter(|_, receiver, _| receiver == "far-1");
-        let excluded_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
+        let parent_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
         sleep(REACTION_TIME).await;
         simulation.get_machine("east-1").kill_process();
-        // far-1 applies the horizon of the erasure without a catch-up.
-        simulation.set_loss_filter(|_, receiver, message| {
-            receiver == "far-1" && !matches!(message, Message::Accept { .. } | Message::Commit { .. })
-        });
+        simulation.push_commit("west-2", REPOSITORY, false).await?;
         assert!(!simulation.try_erasure().await);
-        simulation.exclude_east_1(&["east-2", "west-1", "west-2"]).await;
-        assert_ne!(simulation.read_branch("far-1", REPOSITORY).await?, Some(excluded_oid.clone()));
-        for _ in 0..3 {
-            simulation.push_commit("far-1", REPOSITORY, true).await?;
-        }
+        simulation.exclude_east_1(&["east-2", "west-1"]).await;
         simulation.settle_cluster().await?;
-        assert!(simulation.has_bundled_ref(&excluded_oid));
+        assert!(simulation.has_bundled_ref(&parent_oid));
+        Ok(())
+    });
+}
+
+#[test]
+fn repeated_purge_reports_a_node_that_cannot_list_its_bundles() {
+    run_sequence(&[], 1, async |simulation| {
+        let directory = simulation.get_machine("east-1").get_data_directory().join("excluded");
+        std::os::unix::fs::symlink(&directory, &directory).unwrap();
+        let message = simulation.get_purge_error("simulation/absent").await;
+        assert!(message.contains("once east-1 can list its bundles"), "message={message}");
+        std::fs::remove_file(directory).unwrap();
         Ok(())
     });
 }
@@ -118,15 +174,7 @@ fn repeated_purge_reports_a_bundle_that_was_saved_after_it() {
             ("simulation+purged.0123456789abcdef.bundle", true),
         ] {
             std::fs::write(directory.join(file_name), "").unwrap();
-            let purge = run_command(simulation.get_machine("west-2"), async move |cluster| {
-                let name = refquorum_types::RepositoryName::parse_str(name).unwrap();
-                let result = cluster
-                    .repositories
-                    .purge_repositories(Credential::for_node(), &name, refquorum_cluster::PurgeScope::All)
-                    .await;
-                Ok(result.unwrap_err().to_string())
-            });
-            let message = purge.await.unwrap();
+            let message = simulation.get_purge_error(name).await;
             assert_eq!(message.contains(&format!("{file_name} on east-1")), is_reported, "message={message}");
         }
         Ok(())

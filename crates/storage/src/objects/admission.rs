@@ -41,13 +41,22 @@ impl ObjectStore {
         let result = self.check_pack(&pack, |growth_bytes| SpaceUse::ReplicatedObjects { growth_bytes });
         if matches!(result, Err(InsertError::Io(_))) {
             // A replica without space for the pack can still vote if it has the new values.
-            let mut duplicates = Vec::new();
-            for entry in &pack.manifest.entries {
-                duplicates.extend(self.find_entry(&entry.oid)?.map(|stored| (entry, stored)));
-            }
-            DuplicateVerifier::new(self).record_damaged_objects(&duplicates, verification)?;
+            self.verify_duplicates(&pack, verification)?;
         }
         result.and_then(|()| self.store_pack(pack, verification))
+    }
+
+    /// Verifies the stored objects that `pack` contains too, and records the damaged ones. Inserts nothing.
+    pub fn verify_duplicates(
+        &self,
+        pack: &IndexedPack,
+        verification: Verification,
+    ) -> Result<(), InsertError> {
+        let mut duplicates = Vec::new();
+        for entry in &pack.manifest.entries {
+            duplicates.extend(self.find_entry(&entry.oid)?.map(|stored| (entry, stored)));
+        }
+        DuplicateVerifier::new(self).record_damaged_objects(&duplicates, verification).map(drop)
     }
 
     /// Like [`Self::insert_pack`], for the pack of a client. `max_stored_size` limits the repository's bytes.

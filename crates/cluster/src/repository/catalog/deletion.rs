@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use refquorum_types::{RepositoryId, RepositoryName};
 
-use super::records::{RepositoryState, Root, RootRecord};
+use super::records::{CatalogEntry, RepositoryState, Root, RootRecord};
 use super::resolution::ObservedRoot;
 use super::{MAX_ATTEMPT_COUNT, RepositorySettings, build_contention_error};
 use crate::{Credential, Error, Repositories, Result};
@@ -95,13 +95,16 @@ impl Repositories {
             let Some(stack) = self.read_checked_names(self.read_stack(name, scope)).await? else { continue };
             if stack.is_empty() {
                 let live = self.resolve_name(name).await?.filter(|resolution| resolution.is_valid());
-                self.collector.check_bundles_of_name(name, live.map(|live| live.entry.repository)).await?;
+                let purged_ids = self.read_purged_ids(name).await?;
+                self.collector
+                    .check_bundles_of_name(name, purged_ids, live.map(|live| live.entry.repository))
+                    .await?;
                 return Err(Error::RepositoryNotFound(name.clone()));
             }
             let mut purged = Vec::new();
             for (root, record) in stack.into_iter().rev() {
                 match self.purge_repository(credential, root, &record, scope).await {
-                    Ok(is_purged) => purged.extend(is_purged.then_some(record.entry.repository)),
+                    Ok(is_purged) => purged.extend(is_purged.then_some(record.entry)),
                     Err(error) if purged.is_empty() => return Err(error),
                     Err(error) => {
                         let message = format!("only some repositories of {name} are purged: {error}");
@@ -183,8 +186,11 @@ impl Repositories {
         self: &Arc<Self>,
         credential: Credential,
         name: &RepositoryName,
-        purged: Vec<RepositoryId>,
+        entries: Vec<CatalogEntry>,
     ) -> Result<()> {
+        let purged: Vec<_> = entries.iter().map(|entry| entry.repository.clone()).collect();
+        let renamed: Vec<_> =
+            entries.into_iter().filter_map(|entry| entry.rename_nonce.map(|_| entry.repository)).collect();
         for repository in &purged {
             self.count_erasure(credential, repository).await.map_err(|error| {
                 Error::OutcomeUnknown(format!("{name} is purged, but not erased: {error}; repeat the purge"))
@@ -196,6 +202,7 @@ impl Repositories {
             ))
         })?;
         let remove_records = async {
+            self.record_purged_ids(credential, name, &renamed).await?;
             for repository in &purged {
                 self.swap_root(credential, &self.read_root(repository).await?, Root::Deleted).await?;
             }

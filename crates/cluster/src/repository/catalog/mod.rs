@@ -10,6 +10,7 @@ pub(crate) mod expiry;
 pub(crate) mod name_check;
 pub(crate) mod name_repair;
 pub(crate) mod nameless;
+mod purged_ids;
 mod records;
 pub(crate) mod renamed;
 mod resolution;

@@ -269,7 +269,7 @@ pub(super) fn find_retained_entry(
 }
 
 /// Passes the indexed entries to `visit_page` with their keys, at most [`PAGE_SIZE`] at a time.
-fn visit_entries(
+pub(super) fn visit_entries(
     storage: &Storage,
     repository: &RepositoryId,
     mut visit_page: impl FnMut(&[(&[u8], HistoryEntry)]) -> io::Result<()>,

@@ -2,6 +2,7 @@
 //! deletion can be undone. Three seats hold each of them; see `docs/history.md`.
 
 pub(crate) mod entries;
+pub(crate) mod erased_values;
 #[cfg(test)]
 mod expiry_tests;
 pub(crate) mod fallback_values;

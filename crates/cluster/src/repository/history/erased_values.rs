@@ -1,0 +1,98 @@
+//! The replicated proof that an erasure has removed a replaced value of a ref. Without it, a bundle of excluded data
+//! keeps the value. See `journal/bugs/b254-excluded-bundles-and-erasure.md`.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::time::SystemTime;
+
+use refquorum_replication::{Registers, Selector, Value};
+use refquorum_types::{ClusterVersion, ObjectId, RefName};
+use smallvec::smallvec;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::entries::{decode_name, visit_entries};
+use crate::replica_host::ReadOptions;
+use crate::{ConfirmedRepository, Result};
+
+/// The value is a sequence of [`ValueHash`], newest first. Needs cluster version 7.
+const ERASED_VALUES_NAME: &str = "refs/.erased-values";
+/// Keeps a write of the register below the size of a large transaction.
+const MAX_HASH_COUNT: usize = 2048;
+/// Bounds the memory of an erasure.
+const MAX_CANDIDATE_COUNT: usize = 1 << 16;
+
+type ValueHash = [u8; 8];
+
+/// The change time, name, version and oid of the newest history entries before an erasure.
+#[derive(Default)]
+pub(crate) struct ErasureCandidates(BTreeSet<(SystemTime, RefName, u64, ObjectId)>);
+
+pub(crate) fn hash_value(name: &RefName, version: u64, oid: ObjectId) -> ValueHash {
+    xxh3_64(format!("{name} {version} {oid}").as_bytes()).to_be_bytes()
+}
+
+fn decode_hashes(value: Option<&Value>) -> &[ValueHash] {
+    value.and_then(Value::get_data).map_or(&[], |data| data.as_chunks().0)
+}
+
+pub(crate) fn list_erased_values(registers: &Registers) -> BTreeSet<ValueHash> {
+    decode_hashes(registers.get_value(ERASED_VALUES_NAME)).iter().copied().collect()
+}
+
+impl ConfirmedRepository {
+    pub(crate) async fn list_erasure_candidates(&self) -> Result<ErasureCandidates> {
+        let (context, replicas) = (&self.repositories.context, &self.repositories.replicas);
+        if !context.has_version(ClusterVersion::V7) {
+            return Ok(ErasureCandidates::default());
+        }
+        let selectors = smallvec![Selector::Prefix("".into())];
+        let read = replicas.read_registers(&self.handle, selectors, ReadOptions::WAITING, Vec::new());
+        read.await.map_err(|error| context.build_no_quorum_error(error))?;
+        let (storage, repository) = (context.storage.clone(), self.handle.id.clone());
+        storage.wait_until_indexed(storage.get_last_position()).await;
+        let scan_history = move || {
+            let mut candidates = BTreeSet::new();
+            visit_entries(&storage, &repository, |entries| {
+                for (key, entry) in entries {
+                    let Some(oid) = entry.oid else { continue };
+                    candidates.insert((entry.get_change_time(), decode_name(key)?, entry.version, oid));
+                    if candidates.len() > MAX_CANDIDATE_COUNT {
+                        candidates.pop_first();
+                    }
+                }
+                Ok(())
+            })?;
+            Ok(ErasureCandidates(candidates))
+        };
+        context.run_blocking(scan_history).await
+    }
+
+    /// Records those of `candidates` that are replaced, and whose objects the local replica has removed.
+    pub(crate) async fn record_erased_values(&self, candidates: ErasureCandidates) -> Result<()> {
+        let handle = self.handle.clone();
+        let hash_removed_values = move || {
+            let (registers, ErasureCandidates(mut values)) = (handle.get_registers(), candidates);
+            let pin = handle.objects.pin_objects(&Vec::from_iter(values.iter().map(|(.., oid)| *oid)))?;
+            let absent_oids = BTreeSet::from_iter(pin.get_missing());
+            values.retain(|(_, name, version, oid)| {
+                registers.get_version(name.as_str()) > *version && absent_oids.contains(oid)
+            });
+            // An absent object is unreachable only if the replica has the objects of all current values.
+            let current_oids = registers.iterate_prefix("").filter_map(|(_, register)| register.get_oid());
+            if values.is_empty() || !handle.objects.pin_objects(&Vec::from_iter(current_oids))?.is_complete()
+            {
+                return io::Result::Ok(Vec::new());
+            }
+            Ok(values.iter().rev().map(|(_, name, version, oid)| hash_value(name, *version, *oid)).collect())
+        };
+        let new_hashes = self.repositories.context.run_blocking(hash_removed_values).await?;
+        if new_hashes.is_empty() {
+            return Ok(());
+        }
+        let build_data = |old: Option<Value>| {
+            let hashes = new_hashes.iter().chain(decode_hashes(old.as_ref())).take(MAX_HASH_COUNT);
+            std::future::ready(Ok(Some(hashes.flatten().copied().collect())))
+        };
+        self.update_horizon_register(ERASED_VALUES_NAME, build_data).await
+    }
+}
