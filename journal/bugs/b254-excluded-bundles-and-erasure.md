@@ -2,8 +2,8 @@
 
 - **Finder:** an independent tester (a model).
 - **Symptom:** a node started from an image that preceded an erasure, after a recovery had excluded it, and saved the erased ref. A repeated purge also did not find a bundle that was saved after it (B239).
-- **Fix:** after an erasure, its coordinator writes a hash of the name, version and oid of each replaced value whose object it has removed to the register `refs/.erased-values`.
-  The node omits a value only if a member has that hash and a later version of the ref. It saves any other value. The log, a metric with an alert, each later erasure, and a purge of the name report the bundle.
+- **Fix:** after an erasure, its coordinator writes a hash of the name, version and oid of each replaced value whose object it has removed to the register `refs/.erased-values`, with the ref's current value.
+  The node omits a value only if a member has that hash and the objects of that successor, which include their common ancestors. It saves any other value. The log, a metric with an alert, each later erasure, and a purge of the name report the bundle.
   The purge of a renamed repository leaves a hash of its id in the register `purged-ids` of the name, so a repetition finds a bundle under any earlier name.
 
 | Option | Result |
@@ -16,9 +16,8 @@
 | Record the version of each ref at the erasure | Rejected. The size grows with the refs, and a write of a directory raises a version without replacing the value. |
 | Record bundles in the index or the map | Rejected. The record would lack the bundles of 0.6.0, be lost in a rebuild or recovery, and outlive a file that an operator deletes. The paths have the id and the name. |
 
-- **Cost:** an erasure scans the coordinator's history, and commits one more transaction of at most 16 KiB. The excluded node sends one request per 4,096 refs of a differing repository.
+- **Cost:** an erasure scans the coordinator's history, and commits one more transaction of at most 23 KiB. The excluded node sends one request per 4,096 refs of a differing repository.
   The purge of a renamed repository commits one more transaction. A purge that finds nothing sends one request to each node.
 - **Limits:** a repeated purge finds a bundle only on a responsive node. A name keeps the last 1,024 ids.
-  An erasure examines the newest 65,536 entries of its coordinator, and the register keeps 2,048 hashes. An interrupted erasure records nothing. An erased value without a hash is saved and reported.
-  An omitted value takes its ancestors with it, unless a saved ref reaches them.
+  An erasure examines the newest 65,536 entries of its coordinator, and the register keeps 512 values. An interrupted erasure records nothing. An erased value without a hash is saved and reported (B272).
 - **Tests:** `sequences::excluded_bundles`, `recovery::bundle_files`.

@@ -3,6 +3,7 @@
 //! A value is omitted only if an erasure has recorded its removal. Any other may be the only copy of an acknowledged
 //! update, so it is saved and reported. See `journal/bugs/b254-excluded-bundles-and-erasure.md`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use crate::rpc::{Rpc, RpcResult, Service};
 const PAGE_LENGTH: usize = 4096;
 
 /// Asks for the receiver's erasure count, and for each name, version and oid whether an erasure has removed that
-/// value and the receiver has a later version of the ref. Needs cluster version 7.
+/// value and the receiver has the objects of its successor. Needs cluster version 7.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FindErasedValues(RepositoryId, Vec<(RefName, u64, ObjectId)>);
 
@@ -35,11 +36,13 @@ impl Rpc for FindErasedValues {
         let find_values = move || {
             let mut registers = Registers::default();
             registers.merge_registers(reader.read_seat_copy(&repository)?.registers);
-            let erased_values = list_erased_values(&registers);
-            let is_erased = |(name, version, oid): (RefName, u64, ObjectId)| {
-                erased_values.contains(&hash_value(&name, version, oid))
-                    && registers.get_version(name.as_str()) > version
-            };
+            let mut erased_values = list_erased_values(&registers)?;
+            // If the recovery has lost the successor, only the erased value may reach their common ancestors.
+            let successors = Vec::from_iter(erased_values.iter().filter_map(|value| value.successor));
+            let pin = reader.context.storage.open_objects(&repository).pin_objects(&successors)?;
+            erased_values.retain(|value| value.successor.is_none_or(|oid| !pin.get_missing().contains(&oid)));
+            let hashes = BTreeSet::from_iter(erased_values.iter().map(|value| value.hash));
+            let is_erased = |(name, version, oid)| hashes.contains(&hash_value(&name, version, oid));
             Ok((
                 Horizon::from_registers(&registers).erasure_count,
                 values.into_iter().map(is_erased).collect(),

@@ -149,6 +149,28 @@ fn bundle_keeps_a_replaced_value_that_an_erasure_left_reachable() {
 }
 
 #[test]
+fn bundle_keeps_an_erased_value_whose_successor_the_recovery_has_lost() {
+    run_sequence(&[], 1, async |simulation| {
+        simulation.push_commit("east-1", REPOSITORY, true).await?;
+        sleep(REACTION_TIME).await;
+        simulation.set_loss_filter(|_, receiver, _| receiver == "far-1");
+        let erased_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
+        sleep(REACTION_TIME).await;
+        simulation.get_machine("east-1").kill_process();
+        let successor_oid = simulation.push_commit("west-2", REPOSITORY, true).await?;
+        simulation.set_loss_filter(|_, receiver, message| {
+            receiver == "far-1" && !matches!(message, Message::Accept { .. } | Message::Commit { .. })
+        });
+        assert!(!simulation.try_erasure().await);
+        simulation.exclude_east_1(&["east-2", "west-1", "west-2"]).await;
+        assert_ne!(simulation.read_branch("far-1", REPOSITORY).await?, Some(successor_oid));
+        simulation.settle_cluster().await?;
+        assert!(simulation.has_bundled_ref(&erased_oid));
+        Ok(())
+    });
+}
+
+#[test]
 fn repeated_purge_reports_a_node_that_cannot_list_its_bundles() {
     run_sequence(&[], 1, async |simulation| {
         let directory = simulation.get_machine("east-1").get_data_directory().join("excluded");

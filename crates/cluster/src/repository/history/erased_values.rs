@@ -7,36 +7,46 @@ use std::time::SystemTime;
 
 use refquorum_replication::{Registers, Selector, Value};
 use refquorum_types::{ClusterVersion, ObjectId, RefName};
+use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::entries::{decode_name, visit_entries};
+use crate::encoding::{decode_for_update, decode_value, encode_value};
 use crate::replica_host::ReadOptions;
 use crate::{ConfirmedRepository, Result};
 
-/// The value is a sequence of [`ValueHash`], newest first. Needs cluster version 7.
+/// The value is a list of [`ErasedValue`], newest first. Needs cluster version 7.
 const ERASED_VALUES_NAME: &str = "refs/.erased-values";
 /// Keeps a write of the register below the size of a large transaction.
-const MAX_HASH_COUNT: usize = 2048;
+const MAX_VALUE_COUNT: usize = 512;
 /// Bounds the memory of an erasure.
 const MAX_CANDIDATE_COUNT: usize = 1 << 16;
 
-type ValueHash = [u8; 8];
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ErasedValue {
+    /// The result of [`hash_value`].
+    pub hash: u64,
+    /// The value of the ref after the erasure, which may share ancestors with the erased one.
+    pub successor: Option<ObjectId>,
+}
+
+#[cfg(test)]
+refquorum_golden::register_type!("erased-value", ErasedValue);
 
 /// The change time, name, version and oid of the newest history entries before an erasure.
 #[derive(Default)]
 pub(crate) struct ErasureCandidates(BTreeSet<(SystemTime, RefName, u64, ObjectId)>);
 
-pub(crate) fn hash_value(name: &RefName, version: u64, oid: ObjectId) -> ValueHash {
-    xxh3_64(format!("{name} {version} {oid}").as_bytes()).to_be_bytes()
+pub(crate) fn hash_value(name: &RefName, version: u64, oid: ObjectId) -> u64 {
+    xxh3_64(format!("{name} {version} {oid}").as_bytes())
 }
 
-fn decode_hashes(value: Option<&Value>) -> &[ValueHash] {
-    value.and_then(Value::get_data).map_or(&[], |data| data.as_chunks().0)
-}
-
-pub(crate) fn list_erased_values(registers: &Registers) -> BTreeSet<ValueHash> {
-    decode_hashes(registers.get_value(ERASED_VALUES_NAME)).iter().copied().collect()
+pub(crate) fn list_erased_values(registers: &Registers) -> io::Result<Vec<ErasedValue>> {
+    registers
+        .get_value(ERASED_VALUES_NAME)
+        .and_then(Value::get_data)
+        .map_or(Ok(Vec::new()), |data| decode_value(data))
 }
 
 impl ConfirmedRepository {
@@ -70,7 +80,7 @@ impl ConfirmedRepository {
     /// Records those of `candidates` that are replaced, and whose objects the local replica has removed.
     pub(crate) async fn record_erased_values(&self, candidates: ErasureCandidates) -> Result<()> {
         let handle = self.handle.clone();
-        let hash_removed_values = move || {
+        let list_removed_values = move || {
             let (registers, ErasureCandidates(mut values)) = (handle.get_registers(), candidates);
             let pin = handle.objects.pin_objects(&Vec::from_iter(values.iter().map(|(.., oid)| *oid)))?;
             let absent_oids = BTreeSet::from_iter(pin.get_missing());
@@ -83,15 +93,23 @@ impl ConfirmedRepository {
             {
                 return io::Result::Ok(Vec::new());
             }
-            Ok(values.iter().rev().map(|(_, name, version, oid)| hash_value(name, *version, *oid)).collect())
+            let build_value = |(_, name, version, oid): (_, RefName, _, _)| ErasedValue {
+                hash: hash_value(&name, version, oid),
+                successor: registers.get_value(name.as_str()).and_then(Value::get_oid),
+            };
+            Ok(values.into_iter().rev().take(MAX_VALUE_COUNT).map(build_value).collect())
         };
-        let new_hashes = self.repositories.context.run_blocking(hash_removed_values).await?;
-        if new_hashes.is_empty() {
+        let new_values = self.repositories.context.run_blocking(list_removed_values).await?;
+        if new_values.is_empty() {
             return Ok(());
         }
-        let build_data = |old: Option<Value>| {
-            let hashes = new_hashes.iter().chain(decode_hashes(old.as_ref())).take(MAX_HASH_COUNT);
-            std::future::ready(Ok(Some(hashes.flatten().copied().collect())))
+        let build_data = async |old: Option<Value>| {
+            let mut values = new_values.clone();
+            if let Some(data) = old.as_ref().and_then(Value::get_data) {
+                values.extend(decode_for_update::<Vec<ErasedValue>>(data)?);
+            }
+            values.truncate(MAX_VALUE_COUNT);
+            Ok(Some(encode_value(&values).into()))
         };
         self.update_horizon_register(ERASED_VALUES_NAME, build_data).await
     }
