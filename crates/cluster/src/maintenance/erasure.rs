@@ -114,8 +114,8 @@ impl Service for Collector {
 
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
         router.add_rpc::<EraseGarbage>(self);
-        router.add_rpc::<FindBundles>(self);
         router.add_rpc::<crate::tables::expiry::ObserveRows>(self);
+        router.add_rpc::<FindBundles>(self);
         router.add_rpc::<FindAbsentEntries>(self);
         router.add_rpc::<FindRetainedValues>(self);
     }
