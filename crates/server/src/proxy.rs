@@ -1,7 +1,7 @@
 //! Passes a request to a node that can answer it.
 
 use http::header::{ACCEPT_ENCODING, AUTHORIZATION, CONNECTION, DATE, TRANSFER_ENCODING};
-use http::{HeaderName, Request};
+use http::{HeaderName, HeaderValue, Request};
 use refquorum_cluster::{Error as ClusterError, Forwarded, ProxiedWrite, ProxyLimit};
 use refquorum_config::SIGNATURE_HEADER;
 use refquorum_transport::Body;
@@ -11,10 +11,16 @@ use crate::call::{Call, GIT_PROTOCOL_HEADER, REQUEST_ID_HEADER};
 use crate::connection::get_executor_kind;
 use crate::error::Result;
 
+/// Asks the receiver of a proxied request to confirm the expiry, because only it has a barrier.
+pub(crate) const CONFIRM_EXPIRY_HEADER: HeaderName = HeaderName::from_static("refquorum-confirm-expiry");
 /// Marks the refusal of a node that is shutting down, which another replica would not repeat.
 pub(crate) const SHUTDOWN_HEADER: HeaderName = HeaderName::from_static("refquorum-shutdown");
 /// Hot repositories leave the rest of the node's limit on proxied requests to the others.
 static HOT_LIMIT: ProxyLimit = ProxyLimit::new(3584, "requests to hot repositories");
+
+/// An extension of the response of a peer.
+#[derive(Clone, Copy)]
+pub(crate) struct ProxiedResponse;
 
 /// Tries `nodes` in order. A write goes to the next node only if it has no effect through the previous one.
 pub(crate) async fn forward_call(
@@ -40,6 +46,9 @@ pub(crate) async fn forward_call(
             }
         }
         request.headers_mut().insert(REQUEST_ID_HEADER, call.request_id.to_header_value());
+        if call.credential.needs_fresh_clocks() {
+            request.headers_mut().insert(CONFIRM_EXPIRY_HEADER, HeaderValue::from_static("1"));
+        }
         if let Some(write) = call.head.extensions.get::<ProxiedWrite>() {
             request.extensions_mut().insert(*write);
         }
@@ -57,6 +66,7 @@ pub(crate) async fn forward_call(
                 for name in [CONNECTION, TRANSFER_ENCODING, DATE] {
                     response.headers_mut().remove(name);
                 }
+                response.extensions_mut().insert(ProxiedResponse);
                 return Ok(Forwarded::Response(response));
             }
             Ok(committed) => return Ok(committed),

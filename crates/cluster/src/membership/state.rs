@@ -106,8 +106,7 @@ impl Membership {
         // An earlier release stores a map without knowing its versions.
         storage.raise_format(stored_state.get_versions().prepared)?;
         let mut state = stored_state.clone();
-        let (marks, continuity) =
-            Marks::begin_run(config, storage, state.identity.storage_id, environment.generate_random())?;
+        let (marks, continuity) = Marks::begin_run(config, storage, state.identity.storage_id, environment)?;
         match continuity {
             _ if state.map.is_none() => tracing::info!("the data directory is new; waiting for the peers"),
             Continuity::Verified => {}

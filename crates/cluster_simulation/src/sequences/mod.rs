@@ -10,6 +10,7 @@ mod recovery;
 mod renames;
 mod retention;
 mod seats;
+mod tokens;
 pub mod upgrade;
 
 use std::rc::Rc;
