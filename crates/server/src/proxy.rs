@@ -10,6 +10,7 @@ use refquorum_types::NodeId;
 use crate::call::{Call, GIT_PROTOCOL_HEADER, REQUEST_ID_HEADER};
 use crate::connection::get_executor_kind;
 use crate::error::Result;
+use crate::idempotency::IDEMPOTENCY_KEY_HEADER;
 
 /// Asks the receiver of a proxied request to confirm the expiry, because only it has a barrier.
 pub(crate) const CONFIRM_EXPIRY_HEADER: HeaderName = HeaderName::from_static("refquorum-confirm-expiry");
@@ -39,6 +40,7 @@ pub(crate) async fn forward_call(
             AUTHORIZATION,
             ACCEPT_ENCODING,
             GIT_PROTOCOL_HEADER,
+            IDEMPOTENCY_KEY_HEADER,
             const { HeaderName::from_static(SIGNATURE_HEADER) },
         ] {
             if let Some(value) = call.head.headers.get(&name) {

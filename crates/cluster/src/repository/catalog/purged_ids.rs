@@ -33,8 +33,15 @@ impl Repositories {
         &self,
         credential: Credential,
         name: &RepositoryName,
-        repositories: &[RepositoryId],
+        purged: &[RepositoryId],
     ) -> Result<()> {
+        let mut repositories = Vec::new();
+        for repository in purged {
+            let root = self.read_root(repository).await?;
+            if root.value.get_record().is_some_and(|record| record.entry.rename_nonce.is_some()) {
+                repositories.push(root.repository);
+            }
+        }
         if repositories.is_empty() || !self.context.has_version(ClusterVersion::V7) {
             return Ok(());
         }
