@@ -4,13 +4,12 @@ With `--control`, the erasure removes only that value.
 """
 
 import shutil
-import sys
 
-from known_support import MAIN, REPOSITORY, create_commit, describe_result, run_program, update_refs
+from cluster_support import IS_CONTROL, MAIN, REPOSITORY, create_commit, describe_result, run_program, update_refs
 from support import NODES, Cluster, Verdict, run_test, wait_until
 
 ERASED_REF, LOST_NODES = "refs/heads/erased", ["east-2", "west-2"]
-LATER_REFS = [] if "--control" in sys.argv else [f"refs/heads/later-{index}" for index in range(512)]
+LATER_REFS = [] if IS_CONTROL else [f"refs/heads/later-{index}" for index in range(512)]
 
 
 def test_bundle(cluster: Cluster) -> Verdict:
