@@ -20,4 +20,6 @@
   The purge of a renamed repository commits one more transaction. A purge that finds nothing sends one request to each node.
 - **Limits:** a repeated purge finds a bundle only on a responsive node. A name keeps the last 1,024 ids.
   An erasure examines the newest 65,536 entries of its coordinator, and the register keeps 512 values. An interrupted erasure records nothing. An erased value without a hash is saved and reported (B272).
+  So is one whose successor has been removed too, which an independent reviewer (a model) showed with two erasures of one ref.
+  A deleted ref has no successor. Its erased value is omitted with its ancestors, even if the recovery has lost a newer ref that reached them.
 - **Tests:** `sequences::excluded_bundles`, `recovery::bundle_files`.
