@@ -6,21 +6,11 @@ Trigger: an object is damaged on both sources, and neither has read it. With `--
 import os
 import subprocess
 
-from disk_support import IS_CONTROL, MIB, push_blobs
+from disk_support import IS_CONTROL, MIB, damage_blob, push_blobs
 from support import Cluster, Verdict, run_test, wait_until
 
 REPOSITORY = "acme/app"
 LOST_NODES, SOURCE_NODES = ["east-1", "west-1", "far-1"], ["east-2", "west-2"]
-
-
-def damage_blob(cluster: Cluster, node: str, blob: bytes) -> None:
-    pattern, damaged_count = blob[100:132], 0
-    for path in (cluster.get_node_directory(node) / "data/data").iterdir():
-        if (offset := path.read_bytes().find(pattern)) >= 0:
-            with path.open("r+b") as file:
-                os.pwrite(file.fileno(), bytes([pattern[0] ^ 0xFF]), offset)
-            damaged_count += 1
-    assert damaged_count, f"no data file of {node} has the blob"
 
 
 def run_recovery(cluster: Cluster) -> None:
