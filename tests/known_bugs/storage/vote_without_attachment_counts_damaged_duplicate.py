@@ -6,6 +6,7 @@ That of a coordinator which completes another one's transaction has none either.
 """
 
 import os
+import time
 
 from cluster_support import MAIN, REPOSITORY, THREAD_OPTIONS
 from disk_support import IS_CONTROL, build_commit_pack, damage_blob, push_commit
@@ -25,8 +26,8 @@ def test_durability(cluster: Cluster) -> Verdict:
     for old_oid, new_oid, data in [(None, oid, pack), (oid, NULL_OID, b"")]:
         report = push_commit(cluster, "east-2", REPOSITORY, DELETED_REF, old_oid, new_oid, data)
         assert f"ok {DELETED_REF}" in report, f"push of {new_oid=}: {report=}"
-    data_directory = cluster.get_node_directory("east-1") / "data/data"
-    wait_until(lambda: any(blob in path.read_bytes() for path in data_directory.iterdir()), 30)
+    # The overlay in memory serves the blob until the indexer has been idle for `IDLE_DELAY`.
+    time.sleep(3)
     damage_blob(cluster, "east-1", blob)
 
     commands = [f"{NULL_OID} {oid} {MAIN}\0report-status atomic"]
