@@ -7,7 +7,7 @@ all of them. No stored format changes, and a push sends no further message.
 
 A coordinator learned its outcome from the registers. A barrier reply can skip versions, so after a purge or a rename, all written
 names could be beyond the transaction's version without carrying its id. The outcome was then unknown, with no fault. In
-`has_no_unknown_outcome_beside_purges`, the far node met this in the eighth simulated second. Settled claims had the same gap.
+`has_no_unknown_outcome_beside_vacuums`, the far node met this in the eighth simulated second. Settled claims had the same gap.
 
 A second cause needs no merge: a push sends its Accept under a held ballot, an exclusive promise refuses it, and the purge takes longer than the
 push's deadline of 1.5 s. Purges under churn have taken that long (`tombstone-purges.md`).

@@ -124,7 +124,7 @@ The count is the lowest failing seed plus one. Only the last two count a livenes
 | commit-skips-objects | 1 | closure |
 | merge-skips-objects | 15 | closure |
 | maintenance-does-not-settle | 4 | liveness |
-| purge-skips-own-directory | 225 | liveness |
+| vacuum-skips-own-directory | 225 | liveness |
 
 Faults of the starting design that have no direct counterpart:
 

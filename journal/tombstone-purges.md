@@ -28,7 +28,7 @@ Two replicas often started the same purge, so the chance per tombstone was divid
 Single runs at load averages of 20 to 85. "Before" is 6f4195d. The saturated runs are the command above. The moderate ones add
 `--names 44000 --concurrency 8`, which deletes 2,200 names a second; they cover creations and deletions.
 
-| `min_purge_count` | Saturated: deletions/s | Longest (ms) | Moderate, east: p99 (ms) | Longest, east | Longest, all sites |
+| `min_vacuum_count` | Saturated: deletions/s | Longest (ms) | Moderate, east: p99 (ms) | Longest, east | Longest, all sites |
 | --- | --- | --- | --- | --- | --- |
 | Before | 1,993 to 2,964 | 670 | 5.5 to 6.9 | 76 | 177 |
 | 20,001, which is close to no early purge | 1,578 to 2,123 | 1,104 | | | |

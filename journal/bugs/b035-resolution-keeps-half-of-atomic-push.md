@@ -18,6 +18,6 @@
   A reversion would delete an acknowledged update in the second run. If 0.1.0 or an earlier upgrade has merged the sides, all replicas have the ref, and it cannot even be named. Nor does any disk then have its previous value.
 - **Cost:** four more peer requests, and three more fields in the response. A resolution compares the histories of 0.1.0 again. A resolution with related refs needs the new option.
 - **Tests:** `divergence::resolution_reverts_all_refs_of_a_discarded_atomic_push`, `divergence::resolution_changes_no_other_ref_of_a_discarded_push_without_a_choice`, and the simulation's `divergence` script,
-  whose `run_divergence_after_purge` covers the version that a purge has raised.
+  whose `run_divergence_after_vacuum` covers the version that a purge has raised.
 - **False report:** it was built before the directory/file rule applied, and named a ref as reverted that stayed deleted. The refs that this rule deletes are now `conflicting_refs`.
   `divergence::tests::reverts_only_the_other_refs_of_a_replaced_push_and_reports_a_name_conflict` in `crates/cluster` covers this and the replaced ref.

@@ -20,6 +20,6 @@
   With 300 clients of one node, 192 updates committed after at most 5.4 s, and 108 got 503.
 - **Not tried:** a higher limit, which would only raise the number of clients that it takes, and postponing the purge until the directory is idle, which would never purge a busy one.
 - **Cost:** the longest update of another directory took 5.4 and 5.7 s in those two runs, and 1.2 to 1.9 s before. During and shortly after a large transaction, a refusal can take 15 s, or 30 s for a read, if the peers send heartbeats but do not vote.
-- **Tests:** `starts_no_second_purge_during_a_slow_one`, `awaits_the_outcome_of_an_update_beside_a_large_transaction_of_other_names`, `commits_an_update_that_a_large_write_delays_beyond_the_request_timeout` and
+- **Tests:** `starts_no_second_vacuum_during_a_slow_one`, `awaits_the_outcome_of_an_update_beside_a_large_transaction_of_other_names`, `commits_an_update_that_a_large_write_delays_beyond_the_request_timeout` and
   `answers_requests_that_wait_for_the_peers_to_apply_a_large_commit` in `crates/simulation/tests`. The simulation has too few names for a large promise.
 - **Expected failure:** `refs/tombstone_purge_blocks_whole_repository`.

@@ -5,4 +5,4 @@
 - **Cause:** an error of the local collection kept its status, although the horizon was committed before it.
 - **Fix:** every error after a purge is `outcome_unknown`, as in an erasure.
 - **Cost:** none.
-- **Test:** `reports_an_unknown_outcome_if_a_collection_fails_after_its_purge`.
+- **Test:** `reports_an_unknown_outcome_if_a_collection_fails_after_its_truncation`.

@@ -7,10 +7,10 @@
 
 | Symptom | Cause | Fix | Test in `sequences::purges` |
 | --- | --- | --- | --- |
-| A purged change was listed again. | Only the coordinator knew of a commit. After the purge, the others recovered their votes with the new count. | Three replicas read all refs and sync before the horizon changes. | `recovered_vote_does_not_restore_a_purged_change` |
-| An update after a purge had no entry. | The majority knew the count only in memory, and restarted. | The same step follows the change of the horizon. | `purge_count_survives_restarts_of_its_voters` |
-| One node omitted an update after a purge. | It had received only the refused Accept and the Commit, and its purged entry hid those of the holders. | A purged entry counts as absent in listings and seat copies. | `update_whose_accept_is_delayed_beyond_a_purge_keeps_its_entry`, which also fails without the acceptors' refusal |
-| A purge with a retention above 0 kept a value, and listed a change that never happened. | A lagging replica dated its entry by its failed vote. | A listing or collection drops an entry of a vote that three voters lack. | `failed_vote_keeps_no_value_beyond_a_purge_with_a_retention` |
+| A purged change was listed again. | Only the coordinator knew of a commit. After the purge, the others recovered their votes with the new count. | Three replicas read all refs and sync before the horizon changes. | `recovered_vote_does_not_restore_a_truncated_change` |
+| An update after a purge had no entry. | The majority knew the count only in memory, and restarted. | The same step follows the change of the horizon. | `truncation_count_survives_restarts_of_its_voters` |
+| One node omitted an update after a purge. | It had received only the refused Accept and the Commit, and its purged entry hid those of the holders. | A purged entry counts as absent in listings and seat copies. | `update_whose_accept_is_delayed_beyond_a_truncation_keeps_its_entry`, which also fails without the acceptors' refusal |
+| A purge with a retention above 0 kept a value, and listed a change that never happened. | A lagging replica dated its entry by its failed vote. | A listing or collection drops an entry of a vote that three voters lack. | `failed_vote_keeps_no_value_beyond_a_truncation_with_a_retention` |
 
 - **Rejected:** a recovered vote that keeps its count. If it was not chosen before the purge, it replaces a value afterwards, and that value must be retained.
   Dating a vote by its Prepare would purge a holder's entry up to `ballot_lifetime` too early.

@@ -51,7 +51,7 @@ impl RegisterChange {
                 (RepositoryKey::Git { .. }, _) if is_truncation || is_deletion_marker(name, value) => {
                     ChangeKind::Essential
                 }
-                // A truncation first publishes the receipt in the root.
+                // A purge first publishes the receipt in the root.
                 (RepositoryKey::CatalogEntry(_), _) if name.as_str().starts_with(RECEIPT_PREFIX) => {
                     ChangeKind::Essential
                 }
