@@ -38,3 +38,21 @@ Its waits for a creation and a push accepted any failure. They now accept only r
 - **Symptom:** One run against stock Git counted a push to `main` as `refused: failed to update ref`.
 - **Cause,** by the code: Git 2.47 gives that reason to the loser of a race. The generator recognized a loser only if the winner's answer had already arrived. The failure was not reproduced.
 - **Fix:** Against stock Git, an unanswered update of the same old value also explains a rejection. The test and the check of a cluster's answers are unchanged.
+
+## `counts_each_object_once_if_a_collection_follows_its_interrupted_packing`
+
+- **Symptom:** This expected failure of [B244](b244-collection-after-interrupted-packing.md) sometimes did not panic.
+- **Cause:** B244 needs a failure after the sync of the manifest and before the last deletion is durable, which is a window of about two syncs. Each `sync_index` uses a new storage, and the index counted every sync in `log/`.
+  A trace of the syncing threads showed that the two syncs of a segment preparation came before the packing in some iterations and during it in others, so the loop could skip the window.
+  In one run, index 2 failed the log writer's first sync, and index 3 came after the end of the packing. The empty frame that follows `lazy_sync_delay` shifted the index by one more.
+- **Wrong guess:** The garbage was not yet indexed at the collection. Calling `index_all_records` after its insertion did not help, because the collection already waits for the index. The second guess, segment preparation, was correct.
+- **Fix:** The syncs of `log-preparer` are not counted, and `lazy_sync_delay` is one hour until the interruption. The panic must now have `blob_count=24, sync_index=1`. The two other tests of an interrupted packing share this setup.
+
+Each row has 96 runs with the trace, 12 at a time on two cores:
+
+| Change | Runs without a panic | `sync_index` of the panic |
+| --- | --- | --- |
+| None | 13 | 1 to 4 |
+| Only the long `lazy_sync_delay` | 13 | 1 to 3 |
+| Only the exemption of `log-preparer` | 0 | 1 or 2 |
+| Both | 0 | 1 |

@@ -3,15 +3,20 @@
 use std::collections::HashMap;
 use std::ffi::c_int;
 use std::fs;
+use std::io;
 use std::os::fd::BorrowedFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use refquorum_storage::{Storage, StorageOptions};
+use refquorum_types::ObjectId;
 use rustix::io::Errno;
 
 use crate::fixture::*;
@@ -25,6 +30,8 @@ struct FailingDisk {
     directory: PathBuf,
     /// The syncs that succeed before the failure.
     remaining_sync_count: usize,
+    /// The syncs of this thread succeed and do not decrement `remaining_sync_count`.
+    exempt_thread_name: Option<&'static str>,
     failed_path: Option<PathBuf>,
     /// The content of each file at its last successful sync, by inode.
     synced_contents: HashMap<u64, Vec<u8>>,
@@ -38,8 +45,9 @@ impl FailingDisk {
     /// A failure discards the unsynced bytes of the file, as the kernel may. Later syncs succeed.
     fn sync_file(&mut self, descriptor_path: &Path, path: PathBuf) -> Result<(), Errno> {
         let (metadata, content) = (descriptor_path.metadata().unwrap(), fs::read(descriptor_path));
-        if self.failed_path.is_some() || self.remaining_sync_count > 0 {
-            self.remaining_sync_count = self.remaining_sync_count.saturating_sub(1);
+        let is_exempt = self.exempt_thread_name.is_some_and(|name| thread::current().name() == Some(name));
+        if is_exempt || self.failed_path.is_some() || self.remaining_sync_count > 0 {
+            self.remaining_sync_count = self.remaining_sync_count.saturating_sub(usize::from(!is_exempt));
             self.synced_contents.insert(metadata.ino(), content.unwrap_or_default());
             return Ok(());
         }
@@ -82,6 +90,7 @@ fn install_disk(fixture: &Fixture, subdirectory: &str) {
     *DISK.lock() = Some(FailingDisk {
         directory: fixture.options.data_directory.canonicalize().unwrap().join(subdirectory),
         remaining_sync_count: usize::MAX,
+        exempt_thread_name: None,
         failed_path: None,
         synced_contents: HashMap::new(),
     });
@@ -139,7 +148,7 @@ fn run_packing_with_failure(sync_index: usize) -> bool {
     let [old_main, main, branch, deleted_branch] = [(); 4].map(|()| base.push_commits(&store, 6, random));
     let roots = vec![main.get_oid(), branch.get_oid()];
     index_all_records(&storage);
-    let run_maintenance = |storage: &refquorum_storage::Storage| {
+    let run_maintenance = |storage: &Storage| {
         let store = storage.open_objects(&REPOSITORY);
         store.pack_objects(old_main.to_default_branch())?;
         storage.compact_data_files()?;
@@ -186,22 +195,31 @@ fn loses_no_object_at_any_failed_sync_of_the_packed_tier() {
     assert!(failure_count > 50, "failure_count={failure_count}");
 }
 
+/// Packs 16 blobs and fails the sync of log records at `sync_index`. Sync 0 has the manifest, and the later ones have
+/// the deletions of young entries. Returns the fixture of the closed storage, the oids and the result of the packing.
+fn interrupt_packing(sync_index: usize) -> (Fixture, Vec<ObjectId>, io::Result<()>) {
+    let mut fixture = Fixture::with_small_packs();
+    fixture.options.deletion_batch_length = 4;
+    install_disk(&fixture, "log");
+    // The syncs of an empty frame after `lazy_sync_delay` and of a new segment would shift `sync_index` at random.
+    let options = StorageOptions { lazy_sync_delay: Duration::from_secs(3600), ..fixture.options.clone() };
+    DISK.lock().as_mut().unwrap().exempt_thread_name = Some("log-preparer");
+    let storage = Storage::open_directory(options).unwrap();
+    let store = storage.open_objects(&REPOSITORY);
+    let oids = (0..16).map(|seed| insert_blob(&store, &generate_bytes(seed, 10_000))).collect();
+    index_all_records(&storage);
+    DISK.lock().as_mut().unwrap().remaining_sync_count = sync_index;
+    let result = store.pack_objects(None);
+    storage.close_storage();
+    DISK.lock().take();
+    (fixture, oids, result)
+}
+
 #[test]
 fn counts_each_object_once_after_any_interruption_of_its_packing() {
     let _guard = TEST_LOCK.lock();
     for sync_index in 0.. {
-        let mut fixture = Fixture::with_small_packs();
-        fixture.options.deletion_batch_length = 4;
-        install_disk(&fixture, "log");
-        let storage = fixture.open_storage();
-        let store = storage.open_objects(&REPOSITORY);
-        let oids: Vec<_> = (0..16).map(|seed| insert_blob(&store, &generate_bytes(seed, 10_000))).collect();
-        index_all_records(&storage);
-        DISK.lock().as_mut().unwrap().remaining_sync_count = sync_index;
-        let result = store.pack_objects(None);
-        storage.close_storage();
-        DISK.lock().take();
-
+        let (fixture, oids, result) = interrupt_packing(sync_index);
         let storage = fixture.open_storage();
         let count_blobs = || storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes / 10_000;
         assert_eq!(count_blobs(), 16, "sync_index={sync_index}");
@@ -221,7 +239,7 @@ fn counts_each_object_once_after_any_interruption_of_its_packing() {
 
 /// Shows the open bug B244.
 #[test]
-#[should_panic(expected = "stored_bytes counts duplicates after the collection")]
+#[should_panic(expected = "stored_bytes counts duplicates after the collection: blob_count=24, sync_index=1")]
 fn counts_each_object_once_if_a_collection_follows_its_interrupted_packing() {
     collect_after_each_interruption(8);
 }
@@ -235,18 +253,7 @@ fn counts_each_object_once_if_a_collection_without_garbage_follows_its_interrupt
 fn collect_after_each_interruption(garbage_count: u64) {
     let _guard = TEST_LOCK.lock();
     for sync_index in 0.. {
-        let mut fixture = Fixture::with_small_packs();
-        fixture.options.deletion_batch_length = 4;
-        install_disk(&fixture, "log");
-        let storage = fixture.open_storage();
-        let store = storage.open_objects(&REPOSITORY);
-        let oids: Vec<_> = (0..16).map(|seed| insert_blob(&store, &generate_bytes(seed, 10_000))).collect();
-        index_all_records(&storage);
-        DISK.lock().as_mut().unwrap().remaining_sync_count = sync_index;
-        let result = store.pack_objects(None);
-        storage.close_storage();
-        DISK.lock().take();
-
+        let (fixture, oids, result) = interrupt_packing(sync_index);
         let storage = fixture.open_storage();
         let store = storage.open_objects(&REPOSITORY);
         (16..16 + garbage_count).for_each(|seed| _ = insert_blob(&store, &generate_bytes(seed, 10_000)));
