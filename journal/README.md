@@ -10,16 +10,24 @@ Each entry records one design decision, with the options that were tried and the
 - [Base packs for clones](clone-base-packs.md)
 - [Clones of the large repository](clone-prefixes.md)
 - [Simulating whole nodes](cluster-simulation.md)
+- [Cluster version and rolling upgrades](cluster-version.md)
 - [Proving continuity after a start](continuity.md)
+- [What the fixes and types of version 7 cost](cost-of-version-7.md)
 - [The delay proxy](delay-proxy.md)
 - [Delta depth of small pushes](delta-depth.md)
+- [A faster development loop](development-loop.md)
 - [Disk reserve](disk-reserve.md)
 - [Diverged replicas](divergence.md)
 - [Erasing a leaked secret](erasure.md)
+- [Exports as chains of immutable generations](export-generations.md)
 - [Extensible formats](extensible-formats.md)
+- [Three fresh clocks decide the expiry of a token](fresh-clocks.md)
 - [Coverage-guided fuzzing](fuzzing.md)
+- [The generator over HTTPS, on the large repository](generator-over-https.md)
+- [Golden bytes](golden-bytes.md)
 - [Restarting a group without a majority](group-recovery.md)
 - [The HTTP layer](http-layer.md)
+- [The header `Idempotency-Key`, and signed requests](idempotency-header.md)
 - [Idempotent commit creation](idempotency.md)
 - [The cost of an idle node](idle-cost.md)
 - [Sending the refs of an import](import.md)
@@ -28,6 +36,7 @@ Each entry records one design decision, with the options that were tried and the
 - [The outcome of an update that later writes hide](known-outcomes.md)
 - [Rebuilding a large repository](large-rebuilds.md)
 - [Large ref transactions](large-transactions.md)
+- [Layers and background jobs](layers.md)
 - [A fetch gets the values of its listing](listed-values.md)
 - [Cached ref listings](listing-cache.md)
 - [Load balancers and partial partitions](load-balancing.md)
@@ -51,9 +60,12 @@ Each entry records one design decision, with the options that were tried and the
 - [A complete ref history without work on the push path](ref-history.md)
 - [The speed and feature work that was taken back](refused-speed-work.md)
 - [Threads around a hot replica](replica-threading.md)
+- [Retention by observed running time](retention-by-running-time.md)
 - [A replica that returns](returning-replicas.md)
+- [Pruning revocations by a deadline in the token's id](revocation-deadlines.md)
 - [Ending access at a revocation](revocation.md)
 - [Detecting a restored disk](rollback-detection.md)
+- [The schedule of the scrub](scrub-schedule.md)
 - [Copying a seat](seat-copy.md)
 - [Separate machines](separate-machines.md)
 - [Simulating the replication protocol](simulation.md)
@@ -63,6 +75,9 @@ Each entry records one design decision, with the options that were tried and the
 - [The length of a tombstone purge](tombstone-purges.md)
 - [Protocol trade-offs, measured](trade-offs.md)
 - [Transactions carry no pack](transactions-without-packs.md)
+- [An explicit state for unfinished imports and restores](transfer-state.md)
 - [Peer transport](transport.md)
 - [Retaining deleted repositories](undelete.md)
+- [Work that awaits a review](unreviewed-work.md)
 - [Writing small packs once](write-once.md)
+- [Types for the invariants of a write](write-types.md)
