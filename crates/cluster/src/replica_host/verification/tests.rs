@@ -72,3 +72,16 @@ async fn second_coordinator_commits_only_with_three_intact_copies() {
 async fn delegate_commits_only_with_three_intact_copies() {
     check_relayed_push(|delegate, vote| Message::Delegate { delegate, transaction: vote.transaction }).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn verifies_only_the_objects_that_no_have_reaches() {
+    let nodes = TestNode::start_cluster().await;
+    let replica = TestNode::create_repository(&nodes).await.remove(0);
+    let (oid, _pin) = insert_commit(&replica, true);
+    for (haves, expected) in [(&[oid][..], true), (&[], false)] {
+        let actual =
+            replica.repositories.replicas.verify_new_objects(&replica.handle, &[oid], haves).unwrap();
+        assert_eq!(actual, expected, "haves={haves:?}");
+        assert_eq!(replica.handle.objects.has_damaged_objects(), !expected, "haves={haves:?}");
+    }
+}
