@@ -14,7 +14,8 @@ use crate::proposer::{HostProposal, Progress};
 use crate::recovery::{collect_undecided_votes, select_votes};
 use crate::transaction::Status;
 use crate::{
-    Ballot, Host, Message, Priority, Replica, Transaction, UpdateOutcome, UpdateRequest, Vote, Write,
+    Ballot, Host, Message, Priority, Replica, Submission, Transaction, UpdateOutcome, UpdateRequest, Vote,
+    Write,
 };
 
 /// A reservation must last until a client has fetched the ref's value, rebased and pushed. It is also limited to a
@@ -45,7 +46,11 @@ impl<H: Host> Replica<H> {
         proposal.truncation_count = self.host.get_truncation_count();
         self.held_ballots
             .observe_truncation_count(proposal.truncation_count, self.host.get_ballot_clock().get_round());
-        if proposal.priority == Priority::Normal && proposal.needs_lock() && proposal.transaction.is_none() {
+        if proposal.priority == Priority::Normal
+            && proposal.needs_lock()
+            && proposal.transaction.is_none()
+            && self.may_omit_prepare(proposal)
+        {
             if let Some(prepared) = self.find_held_ballot(&proposal.names) {
                 self.held_ballots.remove_ballot(&prepared);
                 return self.propose_own_transaction(proposal, prepared);
@@ -57,8 +62,7 @@ impl<H: Host> Replica<H> {
                 let Some(transaction) = self.build_own_transaction(&proposal.goal) else {
                     return Some(UpdateOutcome::Superseded);
                 };
-                self.delegate_transaction(proposal, transaction, seat);
-                return None;
+                return self.delegate_transaction(proposal, transaction, seat);
             }
         }
         let priority = proposal.priority;
@@ -128,7 +132,7 @@ impl<H: Host> Replica<H> {
         }
         let transactions: Vec<_> = select_votes(votes).into_iter().map(|vote| vote.transaction).collect();
         for transaction in &transactions {
-            self.send_accept(proposal, ballot, transaction.clone());
+            self.send_recovered_accept(proposal, ballot, transaction.clone());
         }
         let expires_at = self.now + self.settings.ballot_lifetime;
         let prepared = PreparedBallot { ballot, names: proposal.names.clone(), expires_at };
@@ -196,25 +200,36 @@ impl<H: Host> Replica<H> {
             self.held_ballots.insert_ballot(prepared);
             return Some(UpdateOutcome::Superseded);
         };
-        if proposal.transaction.replace(transaction.clone()).is_none() {
-            proposal.proposed_at = self.now;
-        }
-        self.send_accept(proposal, prepared.ballot, transaction);
+        let accept = self.prepare_accept(proposal, prepared.ballot, transaction);
         self.start_phase(proposal, Phase::Accepting { prepared });
-        None
+        self.submit_transaction(proposal, accept)
     }
 
-    fn send_accept(&mut self, proposal: &HostProposal<H>, ballot: Ballot, transaction: Arc<Transaction>) {
+    /// A reported vote proves that `transaction` is confirmed, so its Accept needs no endorsements.
+    fn send_recovered_accept(
+        &mut self,
+        proposal: &mut HostProposal<H>,
+        ballot: Ballot,
+        transaction: Arc<Transaction>,
+    ) {
+        let mut attachment = Bytes::new();
+        if proposal.transaction.as_ref().is_some_and(|own| own.id == transaction.id) {
+            (proposal.confirmed_id, attachment) = (Some(transaction.id), proposal.get_attachment());
+        }
+        let message = self.prepare_accept(proposal, ballot, transaction).into();
+        self.send_with_attachment(&self.list_nodes(), message, attachment);
+    }
+
+    /// Returns the Accept of `transaction`, and assigns its votes and refusals to `proposal`.
+    fn prepare_accept(
+        &mut self,
+        proposal: &HostProposal<H>,
+        ballot: Ballot,
+        transaction: Arc<Transaction>,
+    ) -> Submission {
         self.get_tally_mut(transaction.id, ballot).proposal = Some(proposal.id);
-        let attachment = match (&proposal.goal, &proposal.transaction) {
-            (Goal::Update { request, .. }, Some(own)) if own.id == transaction.id => {
-                request.attachment.clone()
-            }
-            _ => Bytes::new(),
-        };
         let broadcast = !self.has_near_majority();
         let accept_time = self.host.get_accept_time(proposal.truncation_count);
-        let message = Message::Accept { vote: Vote { ballot, transaction, accept_time }, broadcast };
-        self.send_with_attachment(&self.list_nodes(), message, attachment);
+        Submission::Accept { vote: Vote { ballot, transaction, accept_time }, broadcast }
     }
 }
