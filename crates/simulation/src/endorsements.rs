@@ -61,7 +61,8 @@ impl Conditions {
 struct EndorsedUpdate {
     /// The acknowledged event that preceded the update and forbids it.
     invalidation: Option<&'static str>,
-    /// The nodes that have pinned its prerequisites, if it has any.
+    prerequisites: ObjectSet,
+    /// The endorsers whose disks had the prerequisites, if there are any.
     pinning_nodes: Option<BTreeSet<usize>>,
 }
 
@@ -77,8 +78,9 @@ impl EndorsementModel {
         self.updates.contains_key(&id)
     }
 
-    pub fn record_pin(&mut self, node: usize, id: OperationId) {
-        if let Some(nodes) = self.updates.get_mut(&id).and_then(|update| update.pinning_nodes.as_mut()) {
+    pub fn record_pin(&mut self, node: usize, id: OperationId, stored_objects: ObjectSet) {
+        let update = self.updates.get_mut(&id).filter(|update| update.prerequisites & !stored_objects == 0);
+        if let Some(nodes) = update.and_then(|update| update.pinning_nodes.as_mut()) {
             nodes.insert(node);
         }
     }
@@ -164,7 +166,10 @@ impl Simulation {
         let invalidation = events.into_iter().find_map(|(has_occurred, event)| has_occurred.then_some(event));
         self.statistics.invalidated_count += u64::from(invalidation.is_some());
         let pinning_nodes = (prerequisites != 0).then(BTreeSet::new);
-        self.checker.endorsements.updates.insert(id, EndorsedUpdate { invalidation, pinning_nodes });
+        self.checker
+            .endorsements
+            .updates
+            .insert(id, EndorsedUpdate { invalidation, prerequisites, pinning_nodes });
         self.call_replica(node, |replica| replica.start_update(request, id));
         id
     }

@@ -206,7 +206,10 @@ impl Simulation {
                 let delay = self.sample_delay(2 * self.scenario.latencies[node][request.source.0 as usize]);
                 self.schedule_event(delay, node, Event::FetchTransfer(request));
             }
-            Effect::PinPrerequisites(id) => self.checker.endorsements.record_pin(node, id),
+            Effect::PinPrerequisites(id) => {
+                let stored_objects = self.nodes[node].machine.borrow().disk.current.objects;
+                self.checker.endorsements.record_pin(node, id, stored_objects);
+            }
             Effect::Store(id, attachment, reservation) => {
                 let delay = self.sample_delay(self.scenario.sync_latency / 8);
                 self.schedule_event(delay, node, Event::Store(id, attachment, Box::new(reservation)));

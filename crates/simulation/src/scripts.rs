@@ -16,13 +16,21 @@ pub struct Script {
     run_steps: fn(&mut Simulation) -> Result<(), Violation>,
 }
 
-pub const SCRIPTS: [Script; 7] = [
+pub const SCRIPTS: [Script; 9] = [
     Script { name: "divergence", run_steps: crate::divergence::run_divergences },
     Script { name: "update-during-recovery", run_steps: run_update_during_recovery },
     Script { name: "update-after-supersession", run_steps: run_update_after_supersession },
     Script { name: "reply-after-restart", run_steps: run_reply_after_restart },
     Script { name: "low-round-in-new-epoch", run_steps: run_low_round_in_new_epoch },
     Script { name: "vote-before-cursor", run_steps: run_vote_before_cursor },
+    Script {
+        name: "update-after-applied-rename",
+        run_steps: |simulation| run_update_after_rename(simulation, true),
+    },
+    Script {
+        name: "update-after-voted-rename",
+        run_steps: |simulation| run_update_after_rename(simulation, false),
+    },
     Script { name: "endorsements-of-two-epochs", run_steps: run_endorsements_of_two_epochs },
 ];
 
@@ -87,6 +95,23 @@ fn expect_outcome(
     (*actual == expected)
         .then_some(())
         .ok_or_else(|| Violation(format!("script: operation {id} has {actual:?}, expected {expected:?}")))
+}
+
+/// Nodes 0 and 1 miss a rename. Unless `is_commit_delivered`, nodes 3 and 4 have only their votes for it.
+fn run_update_after_rename(simulation: &mut Simulation, is_commit_delivered: bool) -> Result<(), Violation> {
+    simulation.hold_ballot(0, "refs/d", Priority::Speculative);
+    simulation.advance_time(STEP_DURATION)?;
+    allow_messages(simulation, move |envelope| {
+        is_between(envelope, &[2, 3, 4])
+            && (is_commit_delivered || !matches!(envelope.message, Message::Commit { .. }))
+    });
+    let rename = simulation.start_rename(2, false);
+    simulation.advance_time(2 * STEP_DURATION)?;
+    expect_outcome(simulation, rename, Some(Outcome::Update(UpdateOutcome::Committed)))?;
+    allow_messages(simulation, |_| true);
+    let update = simulation.start_endorsed_push(0, "refs/d", simulation.get_valid_token());
+    simulation.await_operation(update)?;
+    expect_outcome(simulation, update, Some(Outcome::Update(UpdateOutcome::Superseded)))
 }
 
 /// A seat's previous occupant endorses a token whose revocation its successor and two other seats have. With the

@@ -1,6 +1,7 @@
 //! The replicas that are in memory, and the host that connects each one to storage and transport.
 
 mod driver;
+pub(crate) mod endorsements;
 pub(crate) mod frames;
 mod host;
 pub(crate) mod incomplete_replicas;

@@ -84,12 +84,12 @@ pub(super) const MUTATIONS: &[Mutation] = &[
     },
     Mutation {
         name: "endorsement-ignores-vote-for-root",
-        expectation: Unsafe,
+        expectation: UnsafeInScript("update-after-voted-rename"),
         substitutions: &[[MODULE, " && !self.pending.has_vote_for_name(name)", ""]],
     },
     Mutation {
         name: "endorsement-ignores-newer-root",
-        expectation: Unsafe,
+        expectation: UnsafeInScript("update-after-applied-rename"),
         substitutions: &[[MODULE, "!is_newer && ", ""]],
     },
     Mutation {

@@ -9,7 +9,7 @@ use super::Update;
 use super::large_updates::UpdatePermit;
 use crate::replica_host::intents::Intent;
 use crate::repository::confirmed::{GuardedRequest, GuardedSnapshot};
-use crate::{ConfirmedRepository, Error, Result};
+use crate::{ConfirmedRepository, Error, Repository, Result};
 
 /// Bounds the transactions of one update whose refs change their versions but keep the expected values.
 const MAX_SUPERSEDED_COUNT: usize = 16;
@@ -20,16 +20,30 @@ fn build_lock_error() -> Error {
     Error::Overloaded("another large update of the repository has taken the lock".into())
 }
 
+impl Repository {
+    /// Succeeds if this node has lost its seat, and another replica finds that `intent` has committed.
+    pub(super) async fn resolve_unknown_outcome(&self, intent: &Intent) -> Result<()> {
+        if !self.has_left_seat() {
+            return Err(Error::from_unknown_update());
+        }
+        let is_committed =
+            self.repositories.intents.settle_intent(intent, self.repositories.context.node_id).await?;
+        if is_committed { Ok(()) } else { Err(Error::Moved) }
+    }
+}
+
 impl Update<'_> {
+    pub(super) fn compute_max_growth(&self) -> usize {
+        self.commands.iter().map(|(_, command)| command.compute_max_growth()).sum()
+    }
+
     pub(super) async fn commit_commands(&mut self, confirmed: &ConfirmedRepository) -> Result<()> {
-        let repositories = &confirmed.repositories;
-        let (context, mut superseded_count) = (&repositories.context, 0);
+        let (context, mut superseded_count) = (&confirmed.repositories.context, 0);
         if self.commands.is_empty() {
             return Ok(());
         }
         context.require_expiry_date().await?;
-        let growth = self.commands.iter().map(|(_, command)| command.compute_max_growth()).sum();
-        let permit = confirmed.admit_update(self.size, growth).await?;
+        let permit = confirmed.admit_update(self.size, self.compute_max_growth()).await?;
         self.check_scope_limit(confirmed).await?;
         while !self.commands.is_empty() {
             let snapshot = confirmed.take_snapshot()?;
@@ -60,19 +74,14 @@ impl Update<'_> {
                 UpdateOutcome::Superseded => {
                     return Err(Error::Overloaded("other updates keep changing the same refs".into()));
                 }
-                UpdateOutcome::Unknown if self.repository.has_left_seat() => {
-                    let is_committed =
-                        Box::pin(repositories.intents.settle_intent(&intent, context.node_id)).await?;
-                    return if is_committed { Ok(()) } else { Err(Error::Moved) };
-                }
-                UpdateOutcome::Unknown => return Err(Error::from_unknown_update()),
+                UpdateOutcome::Unknown => return Box::pin(confirmed.resolve_unknown_outcome(&intent)).await,
             }
         }
         Ok(())
     }
 
     /// Returns a request that can commit only as the transaction of the intent.
-    async fn build_transaction(
+    pub(super) async fn build_transaction(
         &self,
         snapshot: GuardedSnapshot,
         permit: &UpdatePermit<'_>,
@@ -95,7 +104,7 @@ impl Update<'_> {
     }
 
     /// Asks the node that has proxied the update, if there is one, for the permission to propose `intent`.
-    async fn declare_intent(&mut self, intent: &Intent) -> Result<()> {
+    pub(super) async fn declare_intent(&mut self, intent: &Intent) -> Result<()> {
         let Some(write) = self.writer.proxied_write else { return Ok(()) };
         let mut grant = self.repository.repositories.intents.declare_intent(write, intent.clone());
         if let Ok(result) = tokio::time::timeout(INTENT_TURN_TIMEOUT, &mut grant).await {
