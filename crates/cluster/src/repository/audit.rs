@@ -7,11 +7,12 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use refquorum_git::{Auditor, CacheKey, ObjectCache, ObjectReader, Reservation, ShortagePolicy};
+use refquorum_git::{Auditor, CacheKey, CheckLevel, ObjectCache, ObjectReader, Reservation, ShortagePolicy};
 use refquorum_storage::Storage;
 use refquorum_types::{ObjectId, RefName, RefTarget, RepositoryId};
 use serde::{Deserialize, Serialize};
 
+use super::catalog::allows_fsck_errors;
 use crate::encoding::{decode_value, encode_value};
 use crate::replica_host::ReplicaHandle;
 use crate::{Error, Repositories, Repository, Result};
@@ -105,11 +106,12 @@ impl Repository {
 
 fn find_unclonable_refs(handle: &ReplicaHandle, reservation: &Reservation) -> Result<Vec<UnclonableRef>> {
     let cache = ObjectCache::new(OBJECT_CACHE_BYTES);
+    let (registers, mut findings) = (handle.get_registers().clone(), Vec::new());
     let mut auditor = Auditor::new(
         ObjectReader::new(&*handle.objects, &cache, CacheKey::from_repository(&handle.id))
             .with_reservation(reservation),
-    );
-    let (registers, mut findings) = (handle.get_registers().clone(), Vec::new());
+    )
+    .with_check_level(CheckLevel::for_import(allows_fsck_errors(&registers)));
     for (name, register) in registers.iterate_prefix("refs/") {
         let Some(oid) = register.get_oid().filter(|_| findings.len() < MAX_FINDING_COUNT) else { continue };
         let pin = handle.objects.pin_objects(&[oid])?;

@@ -16,14 +16,14 @@ use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
 use refquorum_cluster::{Error as ClusterError, Forwarded, RefError, RefUpdate, Repository};
 use refquorum_git::ShortagePolicy;
-use refquorum_git::pkt_line::KEEPALIVE_PACKET;
+use refquorum_git::pkt_line::{KEEPALIVE_INTERVAL, KEEPALIVE_PACKET};
 use refquorum_git::receive_pack::{Capabilities, Command, PushRequest, encode_fatal_message, encode_report};
 use refquorum_transport::Body;
 use refquorum_transport::body::box_body;
 use refquorum_types::{NodeId, RefName, RepositoryName};
 use tokio::sync::Notify;
 
-use super::keepalive::KEEPALIVE_INTERVAL;
+use super::unchanged_refs::find_unchanged_refs;
 use super::upload::{CommandSection, Upload};
 use crate::body::RequestBody;
 use crate::call::{Call, MAX_ATTEMPT_COUNT, Origin, confirm_answer};
@@ -34,7 +34,7 @@ use crate::response::{Response, build_ok_response, build_response, disable_keep_
 use crate::route::{RepositoryRoute, Route};
 
 const RESULT_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-receive-pack-result");
-/// The advertisement omits the tags outside the token's scope, so Git also sends those that are up to date.
+/// With `push.followTags`, Git sends tags that its command line does not name.
 const TAG_REMEDY: &str = "; push with --no-follow-tags, or add a pattern for the tags to the token";
 /// A failure of the whole push has its complete reason only in the first line.
 const MAX_REPEATED_REASON_LENGTH: usize = 128;
@@ -251,8 +251,12 @@ async fn apply_commands(
     for name in call.claims.get_write_scope().iterate_likely_refs(repository.get_default_branch()) {
         repository.record_push_request(name);
     }
+    let rejected_commands =
+        request.commands.iter().enumerate().filter(|(index, _)| results[*index].is_err()).collect();
+    let unchanged_indexes = find_unchanged_refs(call, repository, rejected_commands).await?;
+    let has_rejection = updates.len() + unchanged_indexes.len() < results.len();
     let is_atomic = request.capabilities.atomic;
-    let update_results = if updates.is_empty() || (is_atomic && updates.len() < results.len()) {
+    let update_results = if updates.is_empty() || (is_atomic && has_rejection) {
         vec![Err(RefError::AtomicFailure); updates.len()]
     } else {
         let pack = updates.iter().any(|update| update.new_oid.is_some()).then(|| upload.take_pack());
@@ -261,10 +265,27 @@ async fn apply_commands(
             call.claims.is_admin() && request.push_options.iter().any(|option| option[..] == *b"import");
         repository.update_refs(&writer, &updates, is_atomic, pack).await?
     };
-    for (result, update_result) in results.iter_mut().filter(|result| result.is_ok()).zip(update_results) {
-        *result = update_result.map_err(|error| error.to_string());
+    let pending_results = results.iter_mut().filter(|result| result.is_ok());
+    for ((result, update), update_result) in pending_results.zip(&updates).zip(update_results) {
+        *result = update_result.map_err(|error| format_rejection(&update.name, &error));
+    }
+    let is_aborted =
+        is_atomic && results.iter().filter(|result| result.is_err()).count() > unchanged_indexes.len();
+    for index in unchanged_indexes {
+        results[index] = if is_aborted { Err(RefError::AtomicFailure.to_string()) } else { Ok(()) };
     }
     Ok(results)
+}
+
+/// Returns the `ng` reason. For a stale ref, programs match `stale` or the message of stock Git.
+fn format_rejection(name: &RefName, error: &RefError) -> String {
+    let RefError::Stale { expected, actual } = error else { return error.to_string() };
+    let cause = match (expected, actual) {
+        (Some(expected), Some(actual)) => format!("is at {actual} but expected {expected}"),
+        (None, Some(actual)) => format!("reference already exists at {actual}"),
+        (_, None) => format!("unable to resolve reference '{name}'"),
+    };
+    format!("stale ref: cannot lock ref '{name}': {cause}")
 }
 
 async fn forward_push(
@@ -347,7 +368,56 @@ fn report_failure(call: &Call<'_>, request: &PushRequest, error: &Error, started
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use hyper::body::Incoming;
+    use refquorum_git::pkt_line::encode_flush;
+    use refquorum_git::receive_pack::encode_advertisement_start;
+    use refquorum_types::ObjectFormat;
+
     use super::*;
+
+    /// Serves an empty repository, in which a push of `main` takes 9 s.
+    async fn serve_slow_push(request: http::Request<Incoming>) -> Result<Response, hyper::Error> {
+        let mut output = Vec::new();
+        if request.into_body().collect().await?.to_bytes().is_empty() {
+            encode_advertisement_start(&mut output, ObjectFormat::Sha1, None);
+            encode_flush(&mut output);
+            let content_type = HeaderValue::from_static("application/x-git-receive-pack-advertisement");
+            return Ok(build_ok_response(content_type, output));
+        }
+        let capabilities = Capabilities { report_status: true, side_band: true, ..Capabilities::default() };
+        encode_report(&mut output, &capabilities, Ok(()), [(&b"refs/heads/main"[..], Ok(()))]);
+        let flush_signal = Arc::new(Notify::new());
+        flush_signal.notify_one();
+        let report = tokio::time::sleep(Duration::from_secs(9)).map(|()| output.into());
+        Ok(build_response(StatusCode::OK, RESULT_TYPE, create_report_body(flush_signal, true, report)))
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn keepalives_satisfy_the_low_speed_limit_of_git() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(async move {
+            let socket = hyper_util::rt::TokioIo::new(listener.accept().await.unwrap().0);
+            let service = hyper::service::service_fn(serve_slow_push);
+            hyper::server::conn::http1::Builder::new().serve_connection(socket, service).await
+        });
+        let directory = tempfile::tempdir().unwrap();
+        for arguments in [
+            "init --object-format=sha1 --initial-branch=main",
+            "-c user.name=Author -c user.email=author@example.com commit --allow-empty --message=message",
+            &format!("-c http.lowSpeedLimit=1 -c http.lowSpeedTime=2 push http://{address}/a/b.git main"),
+        ] {
+            let mut command = std::process::Command::new("git");
+            command
+                .env_clear()
+                .env("PATH", std::env::var_os("PATH").unwrap())
+                .env("GIT_CONFIG_NOSYSTEM", "1");
+            let output = command.current_dir(&directory).args(arguments.split(' ')).output().unwrap();
+            assert!(output.status.success(), "arguments={arguments}, output={output:?}");
+        }
+    }
 
     #[tokio::test]
     async fn sends_keepalives_until_the_report_is_ready() {
