@@ -7,7 +7,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use refquorum_git::{ObjectKind, PackData, ShortagePolicy};
 use refquorum_replication::{UpdateOutcome, Value};
-use refquorum_storage::{Pin, SpaceUse, get_stored_size};
+use refquorum_storage::{Pin, get_stored_size};
 use refquorum_types::{ClusterVersion, ObjectId, RefTarget};
 
 use super::Update;
@@ -51,8 +51,13 @@ impl Update<'_> {
     /// Returns false if the update has had no effect and never will, and needs a barrier.
     pub(super) async fn commit_with_endorsements(&mut self, pack: Option<&PackData>) -> Result<bool> {
         let repository = self.repository;
+        // Both precede the validation, so the endorsements show that it has used no outdated settings or objects.
+        let Ok(snapshot) = repository.take_snapshot() else { return Ok(false) };
         let erasure_count = repository.handle.transfer.gate.get_erasure_count();
-        if self.commands.is_empty() || !self.is_within_scope_limits() || self.check_space_for_refs().is_err()
+        if self.commands.is_empty()
+            || !self.allows_unstored_objects(&snapshot.settings, pack.is_some())
+            || !self.is_within_scope_limits()
+            || self.check_space_for_refs().is_err()
         {
             return Ok(false);
         }
@@ -64,10 +69,6 @@ impl Update<'_> {
         let Some(permit) = repository.admit_without_lock(self.size, self.compute_max_growth()).await? else {
             return Ok(false);
         };
-        let Ok(snapshot) = repository.take_snapshot() else { return Ok(false) };
-        if !self.allows_unstored_objects(&snapshot.settings, !attachment.is_empty()) {
-            return Ok(false);
-        }
         self.remove_committed_oids(&mut prerequisites);
         if prerequisites.len() > MAX_PREREQUISITE_COUNT {
             return Ok(false);
@@ -94,9 +95,6 @@ impl Update<'_> {
     /// Checks the pack and the new values, and adds the peeled targets of stored tags.
     async fn validate_in_memory(&mut self, pack: Option<&PackData>) -> Option<UnstoredObjects> {
         let repository = self.repository;
-        if !self.allows_unstored_objects(&repository.get_settings(), pack.is_some()) {
-            return None;
-        }
         let mut objects = match pack {
             Some(PackData::Memory(bytes)) => {
                 let _permit = repository.handle.admission.wait_for_worker().await;
@@ -111,13 +109,14 @@ impl Update<'_> {
             objects.prerequisites.extend(&stored_oids);
             objects.pins.push(repository.pin_objects(stored_oids).await.ok().filter(Pin::is_complete)?);
         }
+        let level = repository.select_check_level(self.writer.is_import);
         for (_, command) in &mut self.commands {
             let Some(oid) = command.new.as_ref().and_then(Value::get_oid) else { continue };
             let (kind, target) = match objects.attached_kinds.get(&oid) {
                 // Only a stored tag can be peeled.
                 Some(ObjectKind::Tag) => return None,
                 Some(kind) => (*kind, RefTarget { oid, peeled: None }),
-                None => repository.get_reader().peel_new_target(&oid).ok()?,
+                None => repository.get_reader().peel_new_target(&oid, level).ok()?,
             };
             command.new = Some(allows_kind(&command.name, kind).then_some(Value::Object(target))?);
         }
@@ -132,10 +131,8 @@ impl Update<'_> {
             return Some(UnstoredObjects::default());
         }
         let size = get_stored_size(&pack);
-        // Below the watermark, the insertion of a pushed pack has a stricter limit than that of an attachment.
-        if !context.storage.get_disk_space().has_room(size, SpaceUse::Cache) {
-            return None;
-        }
+        // A pushed pack has a stricter limit than the attachment as which it will be stored.
+        repository.check_pack_space(context.storage.get_disk_space(), size).ok()?;
         repository.check_peer_space(size).ok()?;
         Some(UnstoredObjects {
             attachment: encode_attachment(&pack)?,

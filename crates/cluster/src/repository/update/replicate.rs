@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashSet;
 use refquorum_git::{Error as GitError, IncompletePack, PackData};
-use refquorum_storage::{Pin, SpaceUse, get_stored_size};
+use refquorum_storage::{DiskSpace, Pin, SpaceUse, get_stored_size};
 use refquorum_types::{NodeId, ObjectId};
 
 use super::Update;
@@ -36,10 +36,16 @@ pub(super) struct StoredPack {
 }
 
 impl Repository {
+    /// Fails if `space` has no room for a pushed pack of `size` stored bytes.
+    pub(super) fn check_pack_space(&self, space: DiskSpace, size: u64) -> io::Result<()> {
+        self.handle
+            .objects
+            .check_growth(space, size, size, |growth_bytes| SpaceUse::PushedObjects { growth_bytes })
+    }
+
     /// Fails if no majority has disk space for a pack of `size` stored bytes.
     pub(super) fn check_peer_space(&self, size: u64) -> io::Result<()> {
-        let get_use = |growth_bytes| SpaceUse::PushedObjects { growth_bytes };
-        let check_space = |space| self.handle.objects.check_growth(space, size, size, get_use);
+        let check_space = |space| self.check_pack_space(space, size);
         self.repositories.transfer.check_peer_space(self.handle.id.group, check_space)
     }
 }

@@ -66,7 +66,7 @@ impl Repository {
         Ok(result.map(|pack| ValidatedPack { pack, prerequisites_pin }))
     }
 
-    fn select_check_level(&self, is_import: bool) -> CheckLevel {
+    pub(super) fn select_check_level(&self, is_import: bool) -> CheckLevel {
         if is_import {
             CheckLevel::for_import(self.get_settings().allow_fsck_errors)
         } else {
