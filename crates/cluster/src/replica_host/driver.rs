@@ -492,7 +492,8 @@ impl ReplicaHost {
         request: UpdateRequest,
     ) -> UpdateOutcome {
         let (sender, receiver) = oneshot::channel();
-        let objects = get_batch_interval(handle).and_then(|_| {
+        let is_stored = request.conditions.is_none() || request.attachment.is_empty();
+        let objects = get_batch_interval(handle).filter(|_| is_stored).and_then(|_| {
             let [command] = &request.commands[..] else { return None };
             let oid = command.new.as_ref()?.get_oid()?;
             let pin = handle.objects.pin_objects(&[oid]).ok().filter(Pin::is_complete)?;
