@@ -39,6 +39,7 @@ impl std::error::Error for Violation {}
 pub type OperationId = usize;
 
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "most operations are updates")]
 pub(crate) enum Input {
     Read(Selector),
     Update(UpdateRequest),
