@@ -8,7 +8,6 @@ use refquorum_storage::{ObjectStore, Pin};
 use refquorum_types::ObjectId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::Instant;
 
 use super::{Event, ReplicaHandle, ReplicaHost};
 use crate::encoding::decode_value;
@@ -82,16 +81,13 @@ impl ReplicaHost {
         bytes: Bytes,
         reservation: Box<Reservation>,
     ) {
-        let attachment = Attachment {
-            bytes,
-            received_at: Instant::now(),
-            erasure_count: reservation.conditions.erasure_count,
-        };
+        let attachment = Attachment::new(bytes, reservation.conditions.erasure_count);
         let build_event = move |objects| {
             drop(reservation);
             Event::StoreEnd { id, objects }
         };
-        if self.store_and_submit(handle, attachment, build_event) {
+        // The replica waits for the event, and the reservation already bounds the memory.
+        if self.store_and_submit(handle, attachment, || Some(()), build_event) {
             self.context.transport.flush();
         }
     }

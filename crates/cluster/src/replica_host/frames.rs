@@ -21,6 +21,9 @@ const EPOCH_TIMEOUT: Duration = Duration::from_millis(200);
 /// Bounds the frames that wait for a large replica to load, or for their epoch. Further ones are dropped.
 pub(super) const MAX_WAITING_FRAME_COUNT: usize = 1024;
 
+/// Bounds the frames whose duplicates the blocking pool verifies. Further ones are dropped, and their senders repeat them.
+pub(super) const MAX_VERIFYING_FRAME_COUNT: usize = 64;
+
 /// The header of a frame.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Envelope {
@@ -149,9 +152,9 @@ impl ReplicaHost {
         if let Message::Unconfirmed(unconfirmed) = &mut message {
             unconfirmed.attachment = attachment;
         } else if !attachment.is_empty() {
-            let attachment =
-                Attachment { bytes: attachment, received_at: tokio::time::Instant::now(), erasure_count };
-            self.store_and_submit(handle, attachment, move |objects| Event::Message {
+            let attachment = Attachment::new(attachment, erasure_count);
+            let acquire_permit = || self.verifying_frames.clone().try_acquire_owned().ok();
+            self.store_and_submit(handle, attachment, acquire_permit, move |objects| Event::Message {
                 sender,
                 epoch,
                 message,
@@ -163,22 +166,26 @@ impl ReplicaHost {
     }
 
     /// Stores `attachment`, on a blocking thread if it has many duplicates, and then submits the result of
-    /// `build_event`. Returns whether it left frames queued.
-    pub(super) fn store_and_submit(
+    /// `build_event`. Returns whether it left frames queued. It drops both if it needs that thread and
+    /// `acquire_permit` returns `None`.
+    pub(super) fn store_and_submit<P: Send + 'static>(
         self: &Arc<Self>,
         handle: &Arc<ReplicaHandle>,
         attachment: Attachment,
+        acquire_permit: impl FnOnce() -> Option<P>,
         build_event: impl FnOnce(Option<PinnedObjects>) -> Event + Send + 'static,
     ) -> bool {
         match try_store_attachment(&handle.transfer, attachment, Verification::Bounded) {
             Ok(objects) => self.submit_without_flush(handle, [build_event(objects)]),
             Err(attachment) => {
+                let Some(permit) = acquire_permit() else { return false };
                 let (replicas, handle) = (self.clone(), handle.clone());
                 self.context.run_in_pool(BlockingPool::NormalPriority, move || {
                     replicas.submit_events(
                         &handle,
                         [build_event(store_attachment(&handle.transfer, attachment))],
                     );
+                    drop(permit);
                 });
                 false
             }

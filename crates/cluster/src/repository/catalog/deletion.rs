@@ -124,7 +124,10 @@ impl Repositories {
             }
             if stack.is_empty() {
                 let live = self.resolve_name(name).await?.filter(|resolution| resolution.is_valid());
-                self.collector.check_bundles_of_name(name, live.map(|live| live.entry.repository)).await?;
+                let purged_ids = self.read_purged_ids(name).await?;
+                self.collector
+                    .check_bundles_of_name(name, purged_ids, live.map(|live| live.entry.repository))
+                    .await?;
                 return Err(Error::RepositoryNotFound(name.clone()));
             }
             let mut purged = Vec::new();
@@ -247,6 +250,7 @@ impl Repositories {
             ))
         })?;
         let remove_records = async {
+            self.record_purged_ids(credential, name, &purged).await?;
             for repository in &purged {
                 self.swap_root(credential, &self.read_root(repository).await?, Root::Deleted).await?;
             }
