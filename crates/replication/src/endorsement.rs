@@ -63,10 +63,14 @@ impl<R> Endorsements<R> {
 }
 
 impl<H: Host> Replica<H> {
-    /// Continues a transaction after [`Host::store_attachment`].
-    pub fn handle_store_end(&mut self, id: TransactionId) {
+    /// Continues a transaction after [`Host::store_attachment`]. If the host has dropped the attachment unread, its Accept
+    /// counts as lost too.
+    pub fn handle_store_end(&mut self, id: TransactionId, is_dropped: bool) {
         self.run_step(|replica| {
             replica.endorsements.storing_ids.remove(&id);
+            if let Some(pending) = replica.pending.by_id.get_mut(&id).filter(|_| is_dropped) {
+                pending.open_accept = None;
+            }
             replica.woken_transactions.insert(id);
         });
     }

@@ -201,7 +201,7 @@ impl Simulation {
         self.start_endorsed_update(node, request, attaches_objects, token);
     }
 
-    /// Stores a confirmed attachment, unless an erasure has followed its validation.
+    /// Stores a confirmed attachment, unless the node drops it or an erasure has followed its validation.
     pub(crate) fn handle_store(
         &mut self,
         node: usize,
@@ -209,11 +209,13 @@ impl Simulation {
         attachment: &[u8],
         reservation: &Reservation,
     ) {
-        if self.nodes[node].machine.borrow().invalidations.erasure_count
-            <= reservation.conditions.erasure_count
+        let is_dropped = self.random.random_bool(self.scenario.fetch_failure_probability / 4.0);
+        if !is_dropped
+            && self.nodes[node].machine.borrow().invalidations.erasure_count
+                <= reservation.conditions.erasure_count
         {
             self.store_attachment(node, attachment);
         }
-        self.call_replica(node, |replica| replica.handle_store_end(id));
+        self.call_replica(node, |replica| replica.handle_store_end(id, is_dropped));
     }
 }

@@ -53,7 +53,7 @@ pub(crate) enum Event {
     Update { request: UpdateRequest, sender: oneshot::Sender<UpdateOutcome>, objects: Option<PinnedObjects> },
     HoldBallot(RefName, Priority),
     FetchEnd { kind: FetchKind, _pin: Option<Pin> },
-    StoreEnd { id: TransactionId, objects: Option<PinnedObjects> },
+    StoreEnd { id: TransactionId, is_dropped: bool, objects: Option<PinnedObjects> },
     Sync,
     Timeout,
     Call { weight: usize, action: ReplicaAction },
@@ -336,9 +336,9 @@ impl ReplicaHost {
                         replica.hold_ballot(name, priority);
                     }
                     Event::FetchEnd { kind, _pin } => replica.handle_fetch_end(kind),
-                    Event::StoreEnd { id, objects } => {
+                    Event::StoreEnd { id, is_dropped, objects } => {
                         replica.get_host_mut().recent_pins.add_objects(objects);
-                        replica.handle_store_end(id);
+                        replica.handle_store_end(id, is_dropped);
                     }
                     Event::Sync if std::mem::replace(&mut has_synced, true) => {}
                     Event::Call { action, .. } => action(replica),

@@ -84,11 +84,14 @@ impl ReplicaHost {
         let attachment = Attachment::new(bytes, reservation.conditions.erasure_count);
         let build_event = move |objects| {
             drop(reservation);
-            Event::StoreEnd { id, objects }
+            Event::StoreEnd { id, is_dropped: false, objects }
         };
-        // The replica waits for the event, and the reservation already bounds the memory.
-        if self.store_and_submit(handle, attachment, || Some(()), build_event) {
-            self.context.transport.flush();
+        // The coordinator's own retry carries no attachment, and its admission already bounds the verifications.
+        let may_drop = id.proposer != self.context.ballot_clock.get_proposer();
+        match self.store_and_submit(handle, attachment, may_drop, build_event) {
+            Some(true) => self.context.transport.flush(),
+            Some(false) => {}
+            None => self.submit_events(handle, [Event::StoreEnd { id, is_dropped: true, objects: None }]),
         }
     }
 }

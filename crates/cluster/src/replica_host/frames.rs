@@ -153,8 +153,7 @@ impl ReplicaHost {
             unconfirmed.attachment = attachment;
         } else if !attachment.is_empty() {
             let attachment = Attachment::new(attachment, erasure_count);
-            let acquire_permit = || self.verifying_frames.clone().try_acquire_owned().ok();
-            self.store_and_submit(handle, attachment, acquire_permit, move |objects| Event::Message {
+            self.store_and_submit(handle, attachment, true, move |objects| Event::Message {
                 sender,
                 epoch,
                 message,
@@ -166,19 +165,23 @@ impl ReplicaHost {
     }
 
     /// Stores `attachment`, on a blocking thread if it has many duplicates, and then submits the result of
-    /// `build_event`. Returns whether it left frames queued. It drops both if it needs that thread and
-    /// `acquire_permit` returns `None`.
-    pub(super) fn store_and_submit<P: Send + 'static>(
+    /// `build_event`. Returns whether it left frames queued. With `may_drop`, it does neither and returns `None`
+    /// above [`MAX_VERIFYING_FRAME_COUNT`].
+    pub(super) fn store_and_submit(
         self: &Arc<Self>,
         handle: &Arc<ReplicaHandle>,
         attachment: Attachment,
-        acquire_permit: impl FnOnce() -> Option<P>,
+        may_drop: bool,
         build_event: impl FnOnce(Option<PinnedObjects>) -> Event + Send + 'static,
-    ) -> bool {
+    ) -> Option<bool> {
         match try_store_attachment(&handle.transfer, attachment, Verification::Bounded) {
-            Ok(objects) => self.submit_without_flush(handle, [build_event(objects)]),
+            Ok(objects) => Some(self.submit_without_flush(handle, [build_event(objects)])),
             Err(attachment) => {
-                let Some(permit) = acquire_permit() else { return false };
+                let permit = if may_drop {
+                    Some(self.verifying_frames.clone().try_acquire_owned().ok()?)
+                } else {
+                    None
+                };
                 let (replicas, handle) = (self.clone(), handle.clone());
                 self.context.run_in_pool(BlockingPool::NormalPriority, move || {
                     replicas.submit_events(
@@ -187,7 +190,7 @@ impl ReplicaHost {
                     );
                     drop(permit);
                 });
-                false
+                Some(false)
             }
         }
     }
