@@ -43,6 +43,7 @@ The last column has the mutation, without its prefix `endorsement-`, with which 
   sends a transaction whose outcome no peer remembers, and answers 504 instead of a rejection. `may_omit_prepare` makes such a node prepare first.
 - That a disk below its watermark is rare enough for the barrier. One run on a nearly full test machine had a far POST of 59 ms; the watermark is the inferred cause. The limit for pushed packs is now checked before the proposal.
 - That random schedules cover the root. Without the check of its version, 40,000 seeds found no violation, and without that of its votes, the first was seed 20,071. Two scripts now detect both.
+- That `keep_revocation` on three nodes can stand for an acknowledged revocation in a test. It raises no version, so the three objected, but the barrier afterwards revealed nothing and the write committed. The test now uses `revoke_tokens`.
 - That the simulated host's report of a pin proves its prerequisites. A mutation of that host passed, so the check now reads the disk.
 
 ## What changes for clients
@@ -58,7 +59,33 @@ They must then stop relying on the confirmation in one cluster version, and the 
 
 ## Figures
 
-FIGURES
+Release builds of c2df99af and cbdb30bc alternated three times on 32 cores of an AMD EPYC, with five nodes of `dev up` over HTTP, and the second build's generator. Times are in ms.
+No request missed, no answer was wrong, and the send lag's p99 was at most 0.74 ms.
+
+| `bench --duration 15s`, whole pushes of up to 64 KB | Barrier | Endorsements |
+| --- | --- | --- |
+| Far p99 | 106.0, 106.0, 106.0 | 55.6, 55.3, 55.6 |
+| Far median | 79.4, 79.4, 79.4 | 53.5, 53.5, 53.5 |
+| Far p99 of the POST | 79.4, 79.4, 79.9 | 28.9, 28.9, 28.9 |
+| Near p99 | 10.8, 10.8, 10.9 | 7.3, 7.4, 7.4 |
+| Near median | 6.8, 6.8, 6.8 | 5.3, 5.3, 5.3 |
+| Cores of all nodes | 9.08, 9.16, 9.08 | 9.28, 9.32, 9.36 |
+
+The far targets of 60 and 35 are met. The near target of 4.5 is missed.
+
+The second load has `--duration 6s --warm-up 2s --push-rate 6000 --post-only --prebuild 8s --max-push-size 4096 --read-rate 100` and no clones.
+
+| 6,000 POSTs/s | Barrier | Endorsements |
+| --- | --- | --- |
+| Far p99 | 93.7, 90.6, 90.6 | 41.7, 41.5, 42.2 |
+| Near p99 | 25.9, 17.7, 17.4 | 14.3, 14.6, 15.1 |
+| Near median | 11.7, 11.4, 11.3 | 9.2, 9.3, 9.6 |
+| Cores of all nodes | 13.2, 12.8, 12.8 | 11.3, 11.7, 11.8 |
+
+The saturation rate is not measured. It may have fallen, because one task now inserts all packs of a replica, where the request and frame threads shared that work.
+
+Seeds 2,000 to 101,999 of the protocol simulation passed, with 60,676 endorsed commits and 182,518 updates that began after their invalidation. All 17 new mutations were detected.
+Seeds 10,000 to 10,599 of the whole-node simulation passed, as did the reproductions of B59 to B78, B111 and B250. Those runs precede the `is_dropped` argument of `handle_store_end`.
 
 ## Not built
 

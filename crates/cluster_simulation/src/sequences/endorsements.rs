@@ -27,6 +27,11 @@ fn compute_expiry_time() -> Duration {
     (get_true_time() + TTL).duration_since(SystemTime::UNIX_EPOCH).unwrap()
 }
 
+/// A node also adopts the revocation list from its replica of the system repository.
+fn reveals_revocation(receiver: &str, message: &Message) -> bool {
+    receiver.starts_with("east") && format!("{message:?}").contains("revocations")
+}
+
 fn parse_repository_name() -> RepositoryName {
     RepositoryName::parse_str("simulation/endorsed").unwrap()
 }
@@ -81,13 +86,17 @@ impl Simulation {
         .await
     }
 
-    /// Pushes through east-1, which must send the pack for endorsement. No node may store it.
+    /// Pushes through east-1, which must send the pack for endorsement. No node may store it. The first objection
+    /// unblocks all requests.
     async fn push_rejected_blob(&self, credential: Credential) -> Error {
         let is_sent = Arc::new(AtomicBool::new(false));
-        let filter_flag = is_sent.clone();
-        self.set_loss_filter(move |_, _, message| {
+        let (filter_flag, network) = (is_sent.clone(), self.network.clone());
+        self.set_loss_filter(move |_, receiver, message| {
             filter_flag.fetch_or(matches!(message, Message::Unconfirmed(_)), Ordering::Relaxed);
-            false
+            if matches!(message, Message::Objection { .. }) {
+                network.blocked_requests.lock().clear();
+            }
+            !network.blocked_requests.lock().is_empty() && reveals_revocation(receiver, message)
         });
         let error = self.push_blob("east-1", TAG_NAME, true, credential).await.unwrap_err();
         assert!(is_sent.load(Ordering::Relaxed), "error={error:?}");
@@ -137,17 +146,19 @@ fn two_nodes_that_have_missed_a_revocation_store_no_pack() {
     run_sequence(&[], 1, async |simulation| {
         let credential = simulation.prepare_pushes().await;
         simulation.read_advertisement("east-1", TAG_NAME).await;
-        simulation.isolate_nodes(["east-1", "east-2"].map(NodeId::from_name).into());
-        // Unlike `revoke_tokens`, this does not wait until east-1 has detected the partition.
-        for node in ["west-1", "west-2", "far-1"] {
-            let tokens = [(TOKEN_ID, compute_expiry_time().as_secs() + 1)];
-            let machine = simulation.get_machine(node);
-            machine
-                .call_node(async move |cluster| cluster.membership.keep_revocation(&tokens).await)
-                .unwrap()
-                .await;
+        for node in ["east-1", "east-2"].map(NodeId::from_name) {
+            simulation
+                .network
+                .blocked_requests
+                .lock()
+                .extend([(node, "/fetch-state"), (node, "/offer-state")]);
         }
-        simulation.network.blocked_links.lock().clear();
+        simulation.set_loss_filter(|_, receiver, message| reveals_revocation(receiver, message));
+        let tokens = [(TOKEN_ID, compute_expiry_time().as_secs() + 1)];
+        let revocation = run_command(simulation.get_machine("west-1"), async move |cluster| {
+            cluster.membership.revoke_tokens(Credential::for_node(), &tokens, false).await
+        });
+        revocation.await.unwrap();
         let error = simulation.push_rejected_blob(credential).await;
         assert!(matches!(error, Error::RevokedToken), "error={error:?}");
         Ok(())
