@@ -304,7 +304,7 @@ impl Collector {
         };
         self.context.run_in_pool(BlockingPool::NormalPriority, erase_bytes).await?;
         for (repository, count) in repositories.iter().zip(counts) {
-            self.replicas.transfer.object_cache.remove_repository(CacheKey::from_repository(repository));
+            self.replicas.transfer.object_cache.remove_repository(CacheKey::from_repository(repository))?;
             self.raise_count(repository, ERASED_COUNT_KEY, count).await?;
         }
         Ok(())

@@ -64,9 +64,14 @@ impl<'a> PackOutput<'a> {
         if self.work_count.is_multiple_of(CLOCK_CHECK_INTERVAL)
             && self.last_flush.elapsed() >= KEEPALIVE_INTERVAL
         {
-            self.output.flush()?;
-            self.last_flush = Instant::now();
+            self.send_keepalive()?;
         }
+        Ok(())
+    }
+
+    pub(super) fn send_keepalive(&mut self) -> Result<()> {
+        self.output.flush()?;
+        self.last_flush = Instant::now();
         Ok(())
     }
 
