@@ -366,3 +366,25 @@ fn creates_a_cluster_of_version_6_if_one_founder_runs_the_release() {
         assert_version(&cluster, &NODES, 7);
     }
 }
+
+#[test]
+#[ignore = "needs REFQUORUM_TEST_RELEASED_BINARY"]
+fn starts_the_ages_of_retained_data_at_the_upgrade() {
+    const RETENTION: std::time::Duration = std::time::Duration::from_secs(20);
+    let cluster = start_upgradable_cluster(&[&format!("--set=retention={RETENTION:?}")]);
+    let [remote, restored_remote, expired_remote] = [(); 3].map(|()| cluster.create_remote());
+    let oid = remote.create_commit(EAST_1, &build_file_commit("refs/heads/work", None, "file"));
+    remote.update_refs(EAST_1, &[("refs/heads/work", Some(&oid), None)]).expect_status(200);
+    for remote in [&restored_remote, &expired_remote] {
+        remote.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
+    }
+    // The ages are the input of this test.
+    std::thread::sleep(RETENTION / 2);
+    cluster.run_admin("cluster upgrade");
+    for (deleted_remote, expected) in [(restored_remote, 200), (expired_remote, 404)] {
+        std::thread::sleep(RETENTION * 6 / 10);
+        remote.call_api(EAST_1, "POST", "/gc", &json!({"erase": true})).expect_status(200);
+        remote.send_get(WEST_1, &format!("/commits/{oid}")).expect_status(expected);
+        deleted_remote.call_api(WEST_1, "POST", "/undelete", &Value::Null).expect_status(expected);
+    }
+}
