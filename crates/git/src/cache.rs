@@ -118,6 +118,10 @@ impl ObjectCache {
         self.snapshots.iter().try_for_each(|snapshots| snapshots.erase_repository(key))
     }
 
+    pub fn has_snapshots(&self) -> bool {
+        self.snapshots.as_ref().is_some_and(|snapshots| !snapshots.is_empty())
+    }
+
     pub fn get_snapshot_bytes(&self) -> u64 {
         self.snapshots.as_ref().map_or(0, SnapshotCache::get_disk_bytes)
     }

@@ -257,7 +257,7 @@ impl ReplicaHost {
     pub(super) async fn run_eviction(self: Arc<Self>) {
         loop {
             tokio::time::sleep(EVICTION_INTERVAL).await;
-            if self.transfer.object_cache.get_snapshot_bytes() > 0 {
+            if self.transfer.object_cache.has_snapshots() {
                 let replicas = self.clone();
                 self.context
                     .run_blocking(move || {

@@ -265,7 +265,7 @@ fn copies_the_blobs_of_a_sparse_checkout() {
 }
 
 #[test]
-fn keeps_deltas_between_similar_files_when_their_bases_change() {
+fn keeps_each_delta_between_similar_files_until_its_base_is_deleted() {
     let text = generate_text(0, 100);
     let format_commit = |index: u64| match index {
         0 => (0..400)
@@ -274,9 +274,12 @@ fn keeps_deltas_between_similar_files_when_their_bases_change() {
         _ => format!("from refs/heads/c{}\nD {}\n", index - 1, index - 1),
     };
     let fixture = import_commits(SHA1, (0..16).map(format_commit));
-    for index in 0..16 {
-        let (_, size_ratio) = fixture.check_clone(&format!("c{index}"), None);
-        println!("index={index}, size_ratio={size_ratio}");
+    let (_, size_ratio) = fixture.check_clone("c0", None);
+    assert!(size_ratio <= 1.2, "size_ratio={size_ratio}");
+    for name in (1..16).map(|index| format!("c{index}")) {
+        fixture.check_clone(&name, None);
+        // A compaction has replaced the deltas that lack their base.
+        assert!(fixture.check_clone(&name, None).0 < 20, "name={name}");
     }
 }
 

@@ -77,6 +77,10 @@ impl SnapshotCache {
         Self { options, snapshots, removal_lock, failure_times: Cache::new(MAX_FAILURE_COUNT) }
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.snapshots.lock().is_empty()
+    }
+
     pub(crate) fn get_disk_bytes(&self) -> u64 {
         sum_sizes(&self.snapshots.lock()).0
     }
