@@ -14,6 +14,7 @@ mod dispatch;
 mod error;
 mod hot_repositories;
 mod idempotency;
+mod listener;
 mod listing;
 mod metrics;
 mod node;

@@ -7,14 +7,19 @@ use refquorum_membership::{Pruning, Revocations, StateUpdate, View};
 use refquorum_types::{ClusterVersion, GroupId, NodeId, QUORUM_SIZE};
 use tokio::time::Instant;
 
-use super::synchronization::REVOCATION_REGISTER;
-use super::{Membership, MembershipDriver};
+use super::MembershipDriver;
+use crate::cluster_view::REVOCATION_REGISTER;
+use crate::job::{Job, JobResult, JobSpec, NextStep};
 use crate::replica_host::revocation::CONFIRMATION_LIFETIME;
-use crate::{Credential, Error, NodeContext, Result};
+use crate::{Credential, Error, Result};
 
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const COMMIT_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const REVOCATION_COMMIT_JOB: JobSpec = JobSpec::new("revocation_commit")
+    .with_retry(COMMIT_RETRY_INTERVAL, "cannot commit the merged revocation list")
+    .allow_transient_failures();
+pub(super) const REVOCATION_AGE_JOB: JobSpec = JobSpec::new("revocation_age");
 
 impl MembershipDriver {
     /// Revokes `tokens`, each an id with its Unix time of expiry. After a success, no node serves a new request with
@@ -50,32 +55,27 @@ impl MembershipDriver {
     }
 
     /// Commits the entries of this node's list that the register may lack.
-    pub(super) async fn run_revocation_commits(self: Arc<Self>) {
+    pub(super) async fn commit_merged_revocations(self: &Arc<Self>, _: &mut Job) -> JobResult {
         let membership = &self.context.membership;
         let mut view_changes = membership.view_changes.subscribe();
-        loop {
-            view_changes
-                .wait_for(|()| membership.view.load().state.revocations.has_uncommitted_entries)
-                .await
-                .ok();
-            if let Err(error) = self.commit_revocations(Credential::for_node(), &[], false).await {
-                tracing::debug!(%error, "cannot commit the merged revocation list");
-            }
-            tokio::time::sleep(COMMIT_RETRY_INTERVAL).await;
-        }
+        view_changes
+            .wait_for(|()| membership.view.load().state.revocations.has_uncommitted_entries)
+            .await
+            .ok();
+        self.commit_revocations(Credential::for_node(), &[], false).await?;
+        Ok(NextStep::After(COMMIT_RETRY_INTERVAL))
     }
 
     /// Records when this node adopts each age of the list.
-    pub(super) async fn run_revocation_age_observer(self: Arc<Self>) {
+    pub(super) async fn observe_revocation_age(self: &Arc<Self>, _: &mut Job) -> JobResult {
         let membership = &self.context.membership;
         let get_age = || membership.view.load().state.revocations.age_minutes;
         let mut view_changes = membership.view_changes.subscribe();
         view_changes.wait_for(|()| self.context.has_version(ClusterVersion::V7)).await.ok();
-        loop {
-            let age_minutes = get_age();
-            *membership.observed_revocation_age.lock() = Some((age_minutes, Instant::now()));
-            view_changes.wait_for(|()| get_age() != age_minutes).await.ok();
-        }
+        let age_minutes = get_age();
+        *membership.observed_revocation_age.lock() = Some((age_minutes, Instant::now()));
+        view_changes.wait_for(|()| get_age() != age_minutes).await.ok();
+        Ok(NextStep::Immediately)
     }
 
     fn select_pruning(&self) -> Pruning {
@@ -168,31 +168,5 @@ impl MembershipDriver {
                 self.context.membership.peers.test_report(node, |report| report.revocation_version >= version)
             }
         }
-    }
-}
-
-impl Membership {
-    /// Returns the version of the list that this node has durably adopted.
-    pub fn get_revocation_version(&self) -> u64 {
-        self.view.load().state.revocations.version
-    }
-
-    /// Asks `peer` for its list, and returns once this node has adopted `version`.
-    pub async fn wait_for_revocations(&self, peer: NodeId, version: u64) {
-        self.newer_peer.send_replace(Some(peer));
-        self.view_changes.subscribe().wait_for(|()| self.get_revocation_version() >= version).await.ok();
-    }
-}
-
-impl NodeContext {
-    /// Returns the deadline for the id of a new token with `ttl`, or `None` in cluster version 6.
-    pub fn compute_token_deadline(&self, ttl: Duration) -> Option<u64> {
-        self.has_version(ClusterVersion::V7)
-            .then(|| self.membership.view.load().state.revocations.compute_deadline(ttl))
-    }
-
-    /// Uses this node's list, which is current after a read.
-    pub fn is_token_revoked(&self, id: u128, expires_at: u64) -> bool {
-        self.membership.view.load().state.revocations.contains_token(id, expires_at)
     }
 }

@@ -9,19 +9,21 @@ use std::path::Path;
 use std::sync::Arc;
 
 use refquorum_config::NodeConfig;
-use refquorum_git::packed::PackSize;
-use refquorum_storage::{PackingOptions, ScrubRate, StorageOptions};
 use refquorum_transport::{Credentials, Transport, TransportOptions};
 
 use self::peer::PeerEndpoint;
 use crate::anti_entropy::AntiEntropy;
+use crate::data_directory::{build_storage_options, open_storage};
 use crate::environment::{Environment, PeerNetwork, SystemEnvironment, VmGeneration};
-use crate::membership::open_storage;
 use crate::object_transfer::ObjectTransfer;
 use crate::object_transfer::repair::RepairQueue;
 use crate::replica_host::ReplicaHost;
 use crate::rpc::{Router, Service};
-use crate::{Divergences, MembershipDriver, NodeContext, Proxy, Repositories, StartError};
+use crate::{
+    Divergences, MembershipDriver, NodeContext, Proxy, Repositories, StartError, anti_entropy, cluster_clock,
+    maintenance, membership, migration, object_transfer, recovery, replica_host, repository, retention,
+    seat_copy,
+};
 
 /// One node of the cluster. Each component uses only those before it.
 pub struct Cluster {
@@ -34,23 +36,6 @@ pub struct Cluster {
     pub divergences: Arc<Divergences>,
     pub proxy: Proxy,
     router: Router,
-}
-
-pub(crate) fn build_storage_options(config: &NodeConfig) -> StorageOptions {
-    let (packing, defaults) = (&config.packing, PackingOptions::default());
-    StorageOptions {
-        index_cache_bytes: config.cache.index_size,
-        unreferenced_object_lifetime: config.retention,
-        scrub_rate: config.scrub_rate.map_or(ScrubRate::Automatic, ScrubRate::BytesPerSecond),
-        scrub_interval: config.scrub_interval,
-        packing: PackingOptions {
-            min_size: PackSize { object_count: packing.min_object_count, ..defaults.min_size },
-            max_size: PackSize { object_count: packing.max_object_count, ..defaults.max_size },
-            delay: packing.delay,
-            max_deltified_size: refquorum_git::compute_max_deltified_size(config.limits.memory_budget),
-        },
-        ..StorageOptions::new(&config.data_directory)
-    }
 }
 
 pub(crate) fn read_credentials(config: &NodeConfig) -> Result<Credentials, StartError> {
@@ -99,7 +84,7 @@ impl Cluster {
         let anti_entropy = Arc::new(AntiEntropy::new(replicas.clone()));
         let membership = Arc::new(MembershipDriver::new(replicas.clone()));
         let repositories = Arc::new(Repositories::new(replicas.clone()));
-        let proxy = Proxy::new(repositories.claims.clone(), transfer.clone());
+        let proxy = Proxy::new(repositories.intents.clone(), transfer.clone());
         let divergences = Arc::new(Divergences::new(replicas.clone()));
         let mut router = Router::default();
         context.add_routes(&mut router);
@@ -107,6 +92,8 @@ impl Cluster {
         replicas.add_routes(&mut router);
         anti_entropy.add_routes(&mut router);
         membership.add_routes(&mut router);
+        seat_copy::add_routes(&membership, &mut router);
+        recovery::add_routes(&membership, &mut router);
         repositories.add_routes(&mut router);
         divergences.add_routes(&mut router);
         let cluster = Arc::new(Self {
@@ -120,15 +107,18 @@ impl Cluster {
             proxy,
             router,
         });
-        cluster.replicas.start_tasks()?;
+        replica_host::start_jobs(&cluster.replicas)?;
         cluster.context.transport.start_serving(Arc::new(PeerEndpoint(cluster.clone())));
-        cluster.membership.start_tasks();
-        cluster.context.spawn_task(cluster.context.clone().run_clock_measurements());
-        cluster.context.spawn_task(cluster.context.clone().run_running_time_log());
-        cluster.transfer.start_tasks();
-        cluster.anti_entropy.start_tasks();
-        cluster.repositories.start_tasks();
-        cluster.divergences.start_tasks();
+        migration::start_jobs(&cluster.membership, &cluster.repositories, &cluster.divergences);
+        membership::start_jobs(&cluster.membership);
+        recovery::start_jobs(&cluster.membership);
+        seat_copy::start_jobs(&cluster.membership);
+        cluster_clock::start_jobs(&cluster.context);
+        retention::start_jobs(&cluster.context);
+        object_transfer::start_jobs(&cluster.transfer);
+        anti_entropy::start_jobs(&cluster.anti_entropy);
+        repository::start_jobs(&cluster.repositories);
+        maintenance::start_jobs(&cluster.repositories);
         Ok(cluster)
     }
 
@@ -137,9 +127,10 @@ impl Cluster {
         self.context.transport.drain_connections().await;
     }
 
-    /// Closes the peer connections and checkpoints the storage. The process exits afterwards.
+    /// Closes the peer connections, cancels the jobs and checkpoints the storage. The process exits afterwards.
     pub async fn stop_node(&self) {
         self.context.transport.shutdown().await;
+        self.context.jobs.cancel_jobs();
         self.context.log_running_time();
         let storage = self.context.storage.clone();
         self.context.run_blocking(move || storage.close_storage()).await;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use refquorum_membership::RunPosition;
 use refquorum_replication::Message;
 use refquorum_storage::Verification;
 use refquorum_types::{Epoch, NodeId, RepositoryId};
@@ -12,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use super::{Event, ReplicaHandle, ReplicaHost};
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::BlockingPool;
-use crate::membership::RunPosition;
 use crate::object_transfer::attachment::{Attachment, store_attachment, try_store_attachment};
 
 /// How long a frame of a newer epoch waits for this node to adopt that epoch.
@@ -20,6 +20,9 @@ const EPOCH_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Bounds the frames that wait for a large replica to load, or for their epoch. Further ones are dropped.
 pub(super) const MAX_WAITING_FRAME_COUNT: usize = 1024;
+
+/// Bounds the frames whose duplicates the blocking pool verifies. Further ones are dropped, and their senders repeat them.
+pub(super) const MAX_VERIFYING_FRAME_COUNT: usize = 64;
 
 /// The header of a frame.
 #[derive(Serialize, Deserialize)]
@@ -36,8 +39,9 @@ pub(crate) struct Envelope {
     #[serde(with = "refquorum_types::added_field")]
     pub erasure_count: u64,
     /// That of the sender's replica. A coordinator whose Accept is refused for its count learns the new one here.
+    #[serde(rename = "purge_count")]
     #[serde(with = "refquorum_types::added_field")]
-    pub purge_count: u128,
+    pub truncation_count: u128,
     /// The sender's time of day, in a barrier reply from version 7 on.
     #[serde(with = "refquorum_types::added_field")]
     pub clock_reading: Option<SystemTime>,
@@ -50,7 +54,7 @@ impl ReplicaHost {
             .then(|| membership.get_run_position());
         let (repository, revocation_version) = (handle.id.clone(), membership.get_revocation_version());
         let erasure_count = handle.transfer.gate.get_erasure_count();
-        let purge_count = handle.purge_count.get_count();
+        let truncation_count = handle.truncation_count.get_count();
         let is_reply = matches!(message, Message::BarrierReply(_));
         encode_value(&Envelope {
             clock_reading: is_reply.then(|| self.context.build_clock_reading()).flatten(),
@@ -60,7 +64,7 @@ impl ReplicaHost {
             position,
             revocation_version,
             erasure_count,
-            purge_count,
+            truncation_count,
             cluster_time: self.context.get_min_cluster_time(),
         })
         .into()
@@ -130,7 +134,7 @@ impl ReplicaHost {
         envelope: Envelope,
         attachment: Bytes,
     ) {
-        handle.purge_count.raise_count(envelope.purge_count);
+        handle.truncation_count.raise_count(envelope.truncation_count);
         self.context.observe_peer_time(sender, envelope.cluster_time);
         if let (Message::BarrierReply(reply), Some(time)) = (&envelope.message, envelope.clock_reading) {
             self.context.record_clock_reading(sender, reply.id, time);
@@ -147,15 +151,16 @@ impl ReplicaHost {
             // A replica whose disk cannot keep up stops voting, and catches up later.
             return;
         } else {
-            let received_at = tokio::time::Instant::now();
-            let attachment = Attachment { bytes: attachment, received_at, erasure_count };
+            let attachment = Attachment::new(attachment, erasure_count);
             match try_store_attachment(&handle.transfer, attachment, Verification::Bounded) {
                 Ok(objects) => objects,
                 Err(attachment) => {
+                    let Ok(permit) = self.verifying_frames.clone().try_acquire_owned() else { return };
                     let (replicas, handle) = (self.clone(), handle.clone());
                     self.context.run_in_pool(BlockingPool::NormalPriority, move || {
                         let objects = store_attachment(&handle.transfer, attachment);
                         replicas.submit_events(&handle, [Event::Message { sender, epoch, message, objects }]);
+                        drop(permit);
                     });
                     return;
                 }

@@ -1,107 +1,29 @@
-//! Tracks the replicas that have merged registers without their objects, and fetches those once they fit.
+//! Fetches the objects of incomplete replicas once they fit.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::io;
-use std::ops::Bound;
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use parking_lot::RwLock;
-use refquorum_storage::Storage;
 use refquorum_types::{NodeId, QUORUM_SIZE, RepositoryId};
 use tokio::time::Instant;
 
 use super::ReplicaHost;
-use crate::encoding::{decode_value, encode_value};
+use crate::job::{Job, JobResult, JobSpec, NextStep};
 use crate::object_transfer::disk_space::{FULL_DISK_RETRY_DELAY, is_storage_full};
 use crate::rpc::RpcResult;
 
-/// The node's metadata has a key with this prefix for each incomplete replica.
-const KEY_PREFIX: &[u8] = b"incomplete/";
 /// Follows each replica that stays incomplete.
 const INCOMPLETE_REPLICA_PAUSE: Duration = Duration::from_millis(200);
 /// A fetch that did not fit is repeated after this time, or once the free space has grown by this many bytes.
 const FAILED_FETCH_DELAY: Duration = Duration::from_secs(30);
 const MIN_FREED_BYTES: u64 = 4 << 20;
-
-pub(crate) struct IncompleteReplicas {
-    storage: Arc<Storage>,
-    /// The number of merges without objects in each replica.
-    merge_counts: RwLock<BTreeMap<RepositoryId, u64>>,
-    /// Spares each vote and read the lock.
-    is_empty: AtomicBool,
-    /// The peers whose last heartbeat has reported an incomplete replica of any repository, or no space for objects.
-    peers: RwLock<BTreeSet<NodeId>>,
-}
-
-fn build_key(repository: &RepositoryId) -> Vec<u8> {
-    [KEY_PREFIX, &encode_value(repository)].concat()
-}
-
-impl IncompleteReplicas {
-    pub fn load_stored(storage: Arc<Storage>) -> io::Result<Self> {
-        let entries = storage.scan_metadata(KEY_PREFIX)?;
-        let counts = entries.iter().map(|(_, id)| Ok((decode_value(id)?, 0))).collect::<io::Result<_>>()?;
-        Ok(Self {
-            storage,
-            merge_counts: RwLock::new(counts),
-            is_empty: entries.is_empty().into(),
-            peers: RwLock::default(),
-        })
-    }
-
-    pub fn contains_replica(&self, repository: &RepositoryId) -> bool {
-        self.has_replicas() && self.merge_counts.read().contains_key(repository)
-    }
-
-    pub fn has_replicas(&self) -> bool {
-        !self.is_empty.load(Ordering::Acquire)
-    }
-
-    pub fn record_peer(&self, peer: NodeId, may_lack_objects: bool) {
-        let mut peers = self.peers.write();
-        if may_lack_objects {
-            peers.insert(peer)
-        } else {
-            peers.remove(&peer)
-        };
-    }
-
-    pub fn list_replicas(&self) -> Vec<RepositoryId> {
-        self.merge_counts.read().keys().cloned().collect()
-    }
-
-    /// The caller holds the lock of the replica, and appends the records of the merge afterwards.
-    pub(super) fn record_merge(&self, repository: &RepositoryId) {
-        let mut merge_counts = self.merge_counts.write();
-        *merge_counts.entry(repository.clone()).or_insert_with(|| {
-            tracing::warn!(?repository, "low disk space: merging refs without their objects");
-            self.storage.put_metadata(&build_key(repository), Some(&encode_value(repository)));
-            0
-        }) += 1;
-        self.is_empty.store(false, Ordering::Release);
-    }
-
-    /// Has no effect if another merge has followed `merge_count`.
-    fn remove_replica(&self, repository: &RepositoryId, merge_count: u64) {
-        let mut merge_counts = self.merge_counts.write();
-        if merge_counts.get(repository) == Some(&merge_count) {
-            merge_counts.remove(repository);
-            self.storage.put_metadata(&build_key(repository), None);
-            self.is_empty.store(merge_counts.is_empty(), Ordering::Release);
-        }
-    }
-
-    fn find_next_replica(&self, start_after: Option<&RepositoryId>) -> Option<(RepositoryId, u64)> {
-        let range = (start_after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        self.merge_counts.read().range(range).next().map(|(id, count)| (id.clone(), *count))
-    }
-}
+pub(super) const REPLICA_COMPLETION_JOB: JobSpec = JobSpec::new("replica_completion")
+    .with_retry(INCOMPLETE_REPLICA_PAUSE, "cannot complete a replica")
+    .allow_transient_failures();
 
 /// The fetches that did not fit. Each repetition takes the free space for a while, which refuses other writes.
 #[derive(Default)]
-struct FailedFetches(BTreeMap<RepositoryId, (Instant, u64)>);
+pub(super) struct FailedFetches(BTreeMap<RepositoryId, (Instant, u64)>);
 
 impl FailedFetches {
     fn allows_fetch(&self, repository: &RepositoryId, available_bytes: u64) -> bool {
@@ -132,34 +54,31 @@ impl ReplicaHost {
         }
     }
 
-    pub(super) async fn run_completions(self: Arc<Self>) {
+    pub(super) async fn complete_next_replica(
+        self: &Arc<Self>,
+        job: &mut Job<(Option<RepositoryId>, FailedFetches)>,
+    ) -> JobResult {
         let incomplete_replicas = &self.context.incomplete_replicas;
-        let (mut cursor, mut failures) = (None, FailedFetches::default());
-        loop {
-            let next = incomplete_replicas.find_next_replica(cursor.as_ref());
-            cursor = next.as_ref().map(|(repository, _)| repository.clone());
-            let Some((repository, merge_count)) = next else {
-                tokio::time::sleep(FULL_DISK_RETRY_DELAY).await;
-                continue;
-            };
-            let available_bytes = self.context.storage.get_disk_space().available_bytes;
-            match self
-                .complete_replica(&repository, failures.allows_fetch(&repository, available_bytes))
-                .await
-            {
-                Ok(true) => {
-                    incomplete_replicas.remove_replica(&repository, merge_count);
-                    failures.0.remove(&repository);
-                    continue;
-                }
-                Ok(false) => {}
-                Err(error) if is_storage_full(&*error) => {
-                    failures.0.insert(repository, (Instant::now(), available_bytes));
-                }
-                Err(error) => tracing::debug!(?repository, %error, "cannot complete a replica"),
+        let (cursor, failures) = &mut job.state;
+        let next = incomplete_replicas.find_next_replica(cursor.as_ref());
+        *cursor = next.as_ref().map(|(repository, _)| repository.clone());
+        let Some((repository, merge_count)) = next else {
+            return Ok(NextStep::After(FULL_DISK_RETRY_DELAY));
+        };
+        let available_bytes = self.context.storage.get_disk_space().available_bytes;
+        match self.complete_replica(&repository, failures.allows_fetch(&repository, available_bytes)).await {
+            Ok(true) => {
+                incomplete_replicas.remove_replica(&repository, merge_count);
+                failures.0.remove(&repository);
+                return Ok(NextStep::Immediately);
             }
-            tokio::time::sleep(INCOMPLETE_REPLICA_PAUSE).await;
+            Ok(false) => {}
+            Err(error) if is_storage_full(&*error) => {
+                failures.0.insert(repository, (Instant::now(), available_bytes));
+            }
+            Err(error) => return Err(format!("repository={repository:?}: {error}").into()),
         }
+        Ok(NextStep::After(INCOMPLETE_REPLICA_PAUSE))
     }
 
     /// Returns whether the replica has the objects of all merges that preceded the call.

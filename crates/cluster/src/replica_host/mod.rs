@@ -1,14 +1,17 @@
 //! The replicas that are in memory, and the host that connects each one to storage and transport.
 
+#[cfg(test)]
+mod attachment_tests;
 mod driver;
 pub(crate) mod frames;
 mod host;
 pub(crate) mod incomplete_replicas;
+pub(crate) mod intents;
 mod large_messages;
+pub(crate) mod majority_read;
 mod objects;
 mod pacing;
 mod recent_pins;
-mod records;
 pub(crate) mod register;
 pub(crate) mod register_space;
 pub(crate) mod revocation;
@@ -23,10 +26,6 @@ use tokio::sync::Semaphore;
 
 pub(crate) use self::driver::{Event, ReadOptions};
 pub(crate) use self::objects::list_common_tips;
-pub(crate) use self::records::{
-    list_diverged_repositories, list_ever_diverged_repositories, list_seat_digests, read_stored_seat_copy,
-    read_stored_value, read_stored_votes,
-};
 use self::revocation::RevocationTracker;
 pub(crate) use self::table::{ReplicaHandle, ReplicaTable};
 use self::timers::Timers;
@@ -43,6 +42,7 @@ pub(crate) struct ReplicaHost {
     timers: Timers,
     revocations: RevocationTracker,
     waiting_frames: Arc<Semaphore>,
+    verifying_frames: Arc<Semaphore>,
 }
 
 impl Service for ReplicaHost {
@@ -70,12 +70,18 @@ impl ReplicaHost {
             timers: Timers::default(),
             revocations: RevocationTracker::default(),
             waiting_frames: Arc::new(Semaphore::new(frames::MAX_WAITING_FRAME_COUNT)),
+            verifying_frames: Arc::new(Semaphore::new(frames::MAX_VERIFYING_FRAME_COUNT)),
         }
     }
+}
 
-    pub fn start_tasks(self: &Arc<Self>) -> io::Result<()> {
-        self.context.spawn_task(self.clone().run_eviction());
-        self.context.spawn_task(self.clone().run_completions());
-        self.start_timer()
-    }
+pub(crate) fn start_jobs(replicas: &Arc<ReplicaHost>) -> io::Result<()> {
+    let context = &replicas.context;
+    context.spawn_job(table::REPLICA_EVICTION_JOB, replicas, ReplicaHost::run_eviction);
+    context.spawn_job(
+        incomplete_replicas::REPLICA_COMPLETION_JOB,
+        replicas,
+        ReplicaHost::complete_next_replica,
+    );
+    replicas.start_timer()
 }

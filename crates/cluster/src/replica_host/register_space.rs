@@ -8,10 +8,11 @@ use refquorum_types::{GroupId, NodeId, RefName, RepositoryId, RepositoryKey};
 
 use super::ReplicaHost;
 use crate::NodeContext;
-use crate::repository::catalog::is_deletion_marker;
-use crate::repository::confirmed::{GUARD_NAME, LOCK_NAME};
-use crate::repository::history::{HORIZON_NAME, VERSION_HORIZON_NAME};
-use crate::repository::receipts::RECEIPT_PREFIX;
+use crate::tables::registers::catalog::is_deletion_marker;
+use crate::tables::registers::horizon::HORIZON_NAME;
+use crate::tables::registers::receipts::RECEIPT_PREFIX;
+use crate::tables::registers::version_horizon::VERSION_HORIZON_NAME;
+use crate::tables::registers::{GUARD_NAME, LOCK_NAME};
 
 /// A write takes this multiple of its register's size, for the vote, the register and the history in log and index.
 const WRITE_AMPLIFICATION: u64 = 4;
@@ -43,11 +44,11 @@ impl RegisterChange {
         writes.fold(Self::default(), |change, (name, value)| {
             let is_horizon = matches!(name.as_str(), HORIZON_NAME | VERSION_HORIZON_NAME);
             writes_horizon |= is_horizon;
-            // The second write of a purge only orders it with the root.
-            let is_purge = is_horizon || (writes_horizon && [&*GUARD_NAME, &*LOCK_NAME].contains(&name));
+            // The second write of a truncation only orders it with the root.
+            let is_truncation = is_horizon || (writes_horizon && [&*GUARD_NAME, &*LOCK_NAME].contains(&name));
             let kind = match (&repository.key, value) {
                 (RepositoryKey::Git { .. }, Some(Value::Object(_))) => ChangeKind::Growth,
-                (RepositoryKey::Git { .. }, _) if is_purge || is_deletion_marker(name, value) => {
+                (RepositoryKey::Git { .. }, _) if is_truncation || is_deletion_marker(name, value) => {
                     ChangeKind::Essential
                 }
                 // A purge first publishes the receipt in the root.

@@ -18,14 +18,16 @@ use super::ReplicaHost;
 use super::driver::{EventQueue, ReplicaView};
 use super::host::NodeHost;
 use super::large_messages::SendQueues;
-use super::records::load_state;
 use super::revocation::Confirmation;
 use crate::admission::Admission;
 use crate::environment::BlockingPool;
-use crate::maintenance::erasure::update_insertion_gate;
+use crate::job::{Job, JobResult, JobSpec, NextStep};
 use crate::object_transfer::TransferTarget;
-use crate::repository::history::KnownPurgeCount;
+use crate::object_transfer::insertion_gate::update_insertion_gate;
 use crate::rpc::RpcResult;
+use crate::tables::LocalReplica;
+use crate::tables::registers::horizon::KnownTruncationCount;
+use crate::tables::registers::records::load_state;
 
 const SHARD_COUNT: usize = 64;
 const SHORT_LOCK_TIMEOUT: Duration = Duration::from_millis(1);
@@ -37,6 +39,8 @@ const EVICTION_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_IDLE_PASSES: u32 = 120;
 /// With more replicas in memory than this, two idle passes are enough for a small replica.
 const MAX_RESIDENT_COUNT: usize = 8192;
+pub(super) const REPLICA_EVICTION_JOB: JobSpec =
+    JobSpec::new("replica_eviction").with_start_delay(EVICTION_INTERVAL);
 
 /// One repository in memory. A handle from [`ReplicaHost::open_replica`] is loaded, and is not evicted.
 pub(crate) struct ReplicaHandle {
@@ -47,7 +51,7 @@ pub(crate) struct ReplicaHandle {
     /// Known once a client has opened the repository on this node.
     pub default_branch: OnceLock<RefName>,
     pub caller_cache: OnceLock<Box<dyn Any + Send + Sync>>,
-    pub purge_count: Arc<KnownPurgeCount>,
+    pub truncation_count: Arc<KnownTruncationCount>,
     /// Held while the replica completes an erasure.
     pub erasure_lock: tokio::sync::Mutex<()>,
     pub(crate) confirmation: Arc<Confirmation>,
@@ -155,7 +159,7 @@ impl ReplicaHost {
                 transfer: self.transfer.create_target(repository),
                 default_branch: OnceLock::new(),
                 caller_cache: OnceLock::new(),
-                purge_count: Arc::default(),
+                truncation_count: Arc::default(),
                 erasure_lock: tokio::sync::Mutex::new(()),
                 confirmation: self.revocations.get_confirmation(repository.group),
                 queue: SpinningMutex::default(),
@@ -182,7 +186,7 @@ impl ReplicaHost {
             handle.objects.clone(),
             handle.send_queues.clone(),
             handle.transfer.clone(),
-            handle.purge_count.clone(),
+            handle.truncation_count.clone(),
             &state,
         );
         handle.replica.get_or_init(|| {
@@ -254,24 +258,22 @@ impl ReplicaHost {
         }
     }
 
-    pub(super) async fn run_eviction(self: Arc<Self>) {
-        loop {
-            tokio::time::sleep(EVICTION_INTERVAL).await;
-            if self.transfer.object_cache.has_snapshots() {
-                let replicas = self.clone();
-                self.context
-                    .run_blocking(move || {
-                        replicas.transfer.object_cache.remove_idle_snapshots(MAX_SNAPSHOT_IDLE_TIME)
-                    })
-                    .await;
-            }
-            let replica_count = self.table.count_replicas();
-            if replica_count > 0 {
-                let replicas = self.clone();
-                let evict = move || replicas.evict_idle_replicas(replica_count > MAX_RESIDENT_COUNT);
-                self.context.run_in_pool(BlockingPool::NormalPriority, evict).await;
-            }
+    pub(super) async fn run_eviction(self: &Arc<Self>, _: &mut Job) -> JobResult {
+        if self.transfer.object_cache.has_snapshots() {
+            let replicas = self.clone();
+            self.context
+                .run_blocking(move || {
+                    replicas.transfer.object_cache.remove_idle_snapshots(MAX_SNAPSHOT_IDLE_TIME)
+                })
+                .await;
         }
+        let replica_count = self.table.count_replicas();
+        if replica_count > 0 {
+            let replicas = self.clone();
+            let evict = move || replicas.evict_idle_replicas(replica_count > MAX_RESIDENT_COUNT);
+            self.context.run_in_pool(BlockingPool::NormalPriority, evict).await;
+        }
+        Ok(NextStep::After(EVICTION_INTERVAL))
     }
 
     fn evict_idle_replicas(&self, exceeds_resident_limit: bool) {
@@ -324,6 +326,16 @@ impl ReplicaHost {
         replica.prepare_unload();
         self.timers.move_deadline(&handle.id, replica.get_host_mut().timer_deadline, None);
         true
+    }
+}
+
+impl LocalReplica for ReplicaHandle {
+    fn get_id(&self) -> &RepositoryId {
+        &self.id
+    }
+
+    fn get_registers(&self) -> Registers {
+        ReplicaHandle::get_registers(self)
     }
 }
 

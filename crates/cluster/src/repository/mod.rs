@@ -1,22 +1,24 @@
 //! What clients do with repositories: the catalog, reads, updates, receipts, history and collection.
 
+pub(crate) mod audit;
 pub(crate) mod catalog;
-pub(crate) mod claims;
 mod clone_tips;
+pub(crate) mod collection;
 pub(crate) mod confirmed;
 mod group_query;
 pub(crate) mod history;
 mod inspection;
 mod listing;
 mod reads;
-pub(crate) mod receipt_archive;
 mod receipt_expiry;
+pub(crate) mod receipt_search;
 pub(crate) mod receipts;
 mod signed_requests;
 mod snapshot;
 mod transfer;
 mod unshallowed_commits;
 mod update;
+pub(crate) mod voters;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -26,9 +28,7 @@ use refquorum_types::{RepositoryId, RepositoryName};
 use self::catalog::NameCache;
 pub use self::catalog::receipts::CatalogRequest;
 pub use self::catalog::renamed::RenamedPage;
-pub use self::catalog::{MutableSettings, PurgeScope, RepositorySettings};
-use self::claims::Claims;
-pub use self::claims::ProxiedWrite;
+pub use self::catalog::{PurgeScope, RepositorySettings};
 use self::clone_tips::CloneTips;
 pub use self::clone_tips::ReceivedTip;
 pub use self::confirmed::ConfirmedRepository;
@@ -36,15 +36,13 @@ pub use self::history::{HistoryCursor, HistoryPage, RefChange};
 pub use self::inspection::{ReplicaDescription, ReplicaState};
 pub use self::listing::RepositoryPage;
 pub use self::reads::Repository;
-pub use self::receipts::{Receipt, RequestDigest};
 pub use self::snapshot::RefSnapshot;
 use self::unshallowed_commits::UnshallowedCommits;
-pub use self::update::{MAX_INLINE_PACK_SIZE, RefError, RefUpdate, Writer};
-pub use crate::maintenance::audit::UnclonableRef;
-pub(crate) use crate::maintenance::collection::Collector;
-pub use crate::maintenance::erasure::ReplicaErasure;
+pub use self::update::{RefError, RefUpdate, Writer};
+use crate::collector::Collector;
 use crate::object_transfer::ObjectTransfer;
 use crate::replica_host::ReplicaHost;
+use crate::replica_host::intents::Intents;
 use crate::rpc::{Router, Service};
 use crate::{Credential, NodeContext, Result};
 
@@ -53,7 +51,7 @@ pub struct Repositories {
     pub(crate) context: Arc<NodeContext>,
     transfer: Arc<ObjectTransfer>,
     pub(crate) replicas: Arc<ReplicaHost>,
-    pub(crate) claims: Arc<Claims>,
+    pub(crate) intents: Arc<Intents>,
     pub(crate) collector: Arc<Collector>,
     names: NameCache,
     signed_receipt_lock: tokio::sync::Mutex<()>,
@@ -71,7 +69,7 @@ impl Service for Repositories {
     }
 
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
-        self.claims.add_routes(router);
+        self.intents.add_routes(router);
         self.collector.add_routes(router);
         router.add_rpc::<catalog::expiry::CheckExpiry>(self);
         router.add_rpc::<catalog::name_check::ListCheckedGroups>(self);
@@ -83,9 +81,9 @@ impl Service for Repositories {
         router.add_rpc::<signed_requests::SwapSignedReceipt>(self);
         router.add_rpc::<inspection::InspectReplica>(self);
         router.add_rpc::<listing::ListNames>(self);
-        router.add_rpc::<receipt_archive::FindReceipt>(self);
-        router.add_rpc::<history::DeletePurgedEntries>(self);
-        router.add_rpc::<history::ListPurgeCandidates>(self);
+        router.add_rpc::<receipt_search::FindReceipt>(self);
+        router.add_rpc::<history::DeleteTruncatedEntries>(self);
+        router.add_rpc::<history::ListTruncationCandidates>(self);
         router.add_rpc::<history::FindObjects>(self);
         router.add_rpc::<history::ListEntries>(self);
         router.add_rpc::<history::ReadDurably>(self);
@@ -97,7 +95,7 @@ impl Repositories {
         Self {
             context: replicas.context.clone(),
             transfer: replicas.transfer.clone(),
-            claims: Arc::new(Claims::new(replicas.clone())),
+            intents: Arc::new(Intents::new(replicas.clone())),
             collector: Arc::new(Collector::new(replicas.clone())),
             names: NameCache::default(),
             large_update_bytes: tokio::sync::Semaphore::new(update::MAX_LARGE_SIZE_IN_FLIGHT),
@@ -120,13 +118,12 @@ impl Repositories {
         let repository = name.map_or(Ok(RepositoryId::SYSTEM), |name| self.get_catalog_id(name))?;
         self.replicas.check_token(repository, credential.get_revocation_key()).await
     }
+}
 
-    pub(crate) fn start_tasks(self: &Arc<Self>) {
-        self.context.spawn_task(self.clone().run_audits());
-        self.context.spawn_task(self.clone().run_name_repairs());
-        self.context.spawn_task(self.collector.clone().run_packing());
-        self.context.spawn_task(self.collector.clone().run_damage_collections());
-        self.context.spawn_task(self.collector.clone().run_collections(self.clone()));
-        self.context.spawn_task(self.collector.clone().repeat_earlier_purges());
-    }
+pub(crate) fn start_jobs(repositories: &Arc<Repositories>) {
+    repositories.context.spawn_job(
+        catalog::name_repair::NAME_REPAIR_JOB,
+        repositories,
+        Repositories::repair_names,
+    );
 }

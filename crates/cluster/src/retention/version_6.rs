@@ -18,8 +18,8 @@ impl NodeContext {
         !self.has_prepared_version(ClusterVersion::V7) && !self.uses_running_time()
     }
 
-    /// Rejects a purge by dates unless [`Self::deletes_by_date`] holds.
-    pub(crate) fn check_purge_by_date(&self) -> Result<()> {
+    /// Rejects a truncation by dates unless [`Self::deletes_by_date`] holds.
+    pub(crate) fn check_truncation_by_date(&self) -> Result<()> {
         if self.deletes_by_date() {
             return Ok(());
         }

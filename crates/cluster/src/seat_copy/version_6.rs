@@ -4,23 +4,23 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use refquorum_membership::SourceClaim;
+use refquorum_membership::SourceAssumption;
 use refquorum_types::{NodeId, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use super::table_copy::{ExportRows, ExportedRows, MAX_SCANNED_ROW_COUNT};
 use crate::encoding::{decode_value, encode_value};
 use crate::membership::MembershipDriver;
-use crate::repository::receipt_archive::{ArchiveEntry, ArchivePosition};
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::keys::{HISTORY_PREFIX, RECEIPT_ENTRY_PREFIX};
+use crate::tables::receipt_archive::{ArchiveEntry, ArchivePosition};
 use crate::tables::{Row, RowRange, find_table};
 
 const MAX_RECEIPT_COUNT: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ExportHistory {
-    role: SourceClaim,
+    role: SourceAssumption,
     ranges: Vec<RowRange>,
 }
 
@@ -39,7 +39,7 @@ impl Rpc for ExportHistory {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ExportReceipts {
-    role: SourceClaim,
+    role: SourceAssumption,
     /// Each stands for the entries of one register that follow a position.
     ranges: Vec<(RepositoryId, ArchivePosition)>,
 }

@@ -62,7 +62,7 @@ fn data_expires_on_time_although_every_disk_is_replaced() {
 #[test]
 fn ages_accumulate_across_reboots_and_exclude_the_downtime() {
     run_sequence(&[], 1, async |simulation| {
-        // The check of the history knows only purges with a retention of 0.
+        // The check of the history knows only truncations with a retention of 0.
         simulation.recorder.borrow_mut().end_period();
         let oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
         simulation.push_commit("east-1", REPOSITORY, true).await?;
@@ -78,7 +78,7 @@ fn ages_accumulate_across_reboots_and_exclude_the_downtime() {
 
         let started_at = Instant::now();
         simulation.collect_with_retention("east-1", Some(Duration::from_secs(40))).await.unwrap();
-        assert!(started_at.elapsed() < REACTION_TIME, "the purge has waited for a proof");
+        assert!(started_at.elapsed() < REACTION_TIME, "the truncation has waited for a proof");
         assert!(!simulation.is_retained(&oid).await?);
         Ok(())
     });
@@ -87,7 +87,7 @@ fn ages_accumulate_across_reboots_and_exclude_the_downtime() {
 #[test]
 fn value_expires_after_a_collection_during_a_clock_jump() {
     run_sequence_with_retention(&[], 1, RETENTION, async |simulation| {
-        // The check of the history knows only purges with a retention of 0.
+        // The check of the history knows only truncations with a retention of 0.
         simulation.recorder.borrow_mut().end_period();
         let oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
         simulation.push_commit("east-1", REPOSITORY, true).await?;
@@ -105,9 +105,9 @@ fn value_expires_after_a_collection_during_a_clock_jump() {
     });
 }
 
-/// No entry reaches the retention of these purges, but each makes the replicas delete orphaned entries of any age.
+/// No entry reaches the retention of these truncations, but each makes the replicas delete orphaned entries of any age.
 #[test]
-fn purges_during_random_faults_delete_no_retained_entry() {
+fn truncations_during_random_faults_delete_no_retained_entry() {
     for seed in 0..SEED_COUNT {
         let create_scenario = || Scenario { retention: LONG_RETENTION, ..Scenario::generate_scenario() };
         let run_steps = async |simulation: &Rc<Simulation>| {

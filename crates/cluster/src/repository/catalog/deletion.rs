@@ -10,9 +10,9 @@ use std::sync::Arc;
 use refquorum_types::{RepositoryId, RepositoryName};
 
 use super::receipts::{CatalogRequest, CatalogResult};
-use super::records::{RepositoryState, Root, RootRecord};
 use super::resolution::ObservedRoot;
 use super::{MAX_ATTEMPT_COUNT, RepositorySettings, build_contention_error};
+use crate::tables::registers::catalog::{RepositoryState, Root, RootRecord};
 use crate::{Credential, Error, Repositories, Result};
 
 /// The repositories of a name that a purge removes.
@@ -124,7 +124,10 @@ impl Repositories {
             }
             if stack.is_empty() {
                 let live = self.resolve_name(name).await?.filter(|resolution| resolution.is_valid());
-                self.collector.check_bundles_of_name(name, live.map(|live| live.entry.repository)).await?;
+                let purged_ids = self.read_purged_ids(name).await?;
+                self.collector
+                    .check_bundles_of_name(name, purged_ids, live.map(|live| live.entry.repository))
+                    .await?;
                 return Err(Error::RepositoryNotFound(name.clone()));
             }
             let mut purged = Vec::new();
@@ -247,6 +250,7 @@ impl Repositories {
             ))
         })?;
         let remove_records = async {
+            self.record_purged_ids(credential, name, &purged).await?;
             for repository in &purged {
                 self.swap_root(credential, &self.read_root(repository).await?, Root::Deleted).await?;
             }

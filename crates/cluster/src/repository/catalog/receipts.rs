@@ -17,11 +17,11 @@ use refquorum_types::encoding::{decode_value, encode_value};
 use refquorum_types::{NodeId, ObjectFormat, RefName, RepositoryId, RepositoryName};
 use serde::{Deserialize, Serialize};
 
-use super::records::{Root, RootRecord};
-use super::{MutableSettings, RepositorySettings, refuse_if_unknown};
+use super::{RepositorySettings, refuse_if_unknown};
 use crate::replica_host::register::{ReadRegister, SwapRegister};
 use crate::repository::receipts::{SWEPT_REGISTER_COUNT, iterate_registers};
 use crate::rpc::{Rpc, RpcResult, Service};
+use crate::tables::registers::catalog::{MutableSettings, PendingReceipt, Root, RootRecord};
 use crate::{Credential, Error, Repositories, RequestDigest, Result};
 
 /// The client of a catalog operation.
@@ -42,14 +42,6 @@ impl CatalogRequest {
     pub(super) fn build_receipt(self, name: &RepositoryName) -> Option<PendingReceipt> {
         self.digest.map(|digest| PendingReceipt { name: name.clone(), digest })
     }
-}
-
-/// Identifies the request that has written a root.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct PendingReceipt {
-    /// For a rename, the old name.
-    name: RepositoryName,
-    digest: RequestDigest,
 }
 
 /// The value of a receipt's register: the repository directly after the operation.

@@ -2,9 +2,9 @@
 
 use super::*;
 use crate::Repository;
-use crate::repository::catalog::CatalogEntry;
-use crate::repository::receipts::RECEIPT_RETENTION;
 use crate::retention::tests::set_row_ages;
+use crate::tables::registers::catalog::CatalogEntry;
+use crate::tables::registers::receipts::RECEIPT_RETENTION;
 use crate::test_node::TestNode;
 
 fn build_request(key: &str) -> CatalogRequest {
