@@ -100,7 +100,7 @@ Five clones of curl while it advanced by 1,000 commits to 666925e6 had 1.03 to 1
 ## Not tested
 
 - Compaction at full size, and any run long enough to reach one. The burst with empty snapshots at full size, on eight cores, or with real `git` clients.
-- An erasure or a collection during an update or a compaction, a client that disconnects during the first build, and failures of `write` or `ftruncate`.
+- An erasure at a chosen step of an update or a compaction; one test erases at random times. A collection during either, a client that disconnects during the first build, and failures of `write` or `ftruncate`.
 - The reserved headroom, and the 503 of a full queue over HTTP; the queue itself has unit tests. Whether the larger response chunks still fit the 1 MiB that a stream is charged.
 - The clients of `tests/clients`, the fuzz targets and the cluster simulation with a tree that is large enough for a snapshot. The first build starts threads of its own.
 - The small repository's main job. Its clones now come from a snapshot instead of a shared pack, and a tree below 4,096 objects is listed twice.

@@ -417,3 +417,22 @@ fn erasure_truncates_a_replaced_snapshot_that_a_clone_still_reads() {
     assert!(output.callback.is_none());
     fixture.check_response(&wants, None, &output.bytes);
 }
+
+#[test]
+fn sends_exact_packs_during_erasures() {
+    let fixture = &create_random_history(SHA1, &mut StdRng::seed_from_u64(5));
+    let check_clones = |seed| {
+        let mut random = StdRng::seed_from_u64(seed);
+        (0..25).for_each(|_| _ = fixture.check_clone(&format!("c{}", random.random_range(0..25)), None));
+    };
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..4).map(|seed| scope.spawn(move || check_clones(seed))).collect();
+        let mut random = StdRng::seed_from_u64(5);
+        while !threads.iter().all(|thread| thread.is_finished()) {
+            fixture.repository.cache.remove_repository(CacheKey(1)).unwrap();
+            std::thread::sleep(Duration::from_micros(100 << random.random_range(0..11)));
+        }
+    });
+    fixture.repository.cache.remove_repository(CacheKey(1)).unwrap();
+    assert_eq!(fixture.list_snapshot_files().len(), 0);
+}
