@@ -6,7 +6,9 @@
 mod advertisement;
 mod audit;
 mod cache;
+mod cancellation;
 mod commit_builder;
+mod commit_graph;
 mod content;
 pub mod delta;
 mod entry;
@@ -17,6 +19,7 @@ mod memory;
 mod memory_source;
 pub mod object;
 pub mod pack;
+mod pack_overlay;
 pub mod packed;
 pub mod pkt_line;
 mod reachability;
@@ -32,7 +35,9 @@ mod zlib;
 
 pub use audit::Auditor;
 pub use cache::{CacheKey, ObjectCache};
+pub use cancellation::CancellationGuard;
 pub use commit_builder::{BuiltCommit, CommitRequest, FileChange, build_commit};
+pub use commit_graph::CommitGraph;
 pub use content::Content;
 pub use entry::{
     Delta, EntryHeader, EntryScanner, EntrySource, IndexedPack, MAX_DELTA_DEPTH, MAX_TOLERATED_DELTA_DEPTH,
@@ -48,6 +53,7 @@ pub use memory::{MemoryBudget, Reservation, ShortagePolicy, compute_max_deltifie
 pub use memory_source::MemorySource;
 pub use object::{Object, hash_object};
 pub use pack::PackWriter;
+pub use pack_overlay::IndexedPackOverlay;
 pub use reachability::{MarkSet, ReachableSet};
 pub use reader::{MAX_BUFFERED_OBJECT_SIZE, ObjectReader};
 pub use space_check::SpaceCheck;

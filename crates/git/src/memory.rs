@@ -15,6 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use crate::cancellation::{CancellationFlag, CancellationGuard};
 use crate::{Error, Result};
 
 /// A task is small up to this fraction of the budget.
@@ -96,6 +97,7 @@ impl MemoryBudget {
             budget: self.clone(),
             policy,
             is_read: false,
+            cancellation: CancellationFlag::default(),
             charged_size,
             granted_size,
             object_buffers,
@@ -158,6 +160,7 @@ pub struct Reservation {
     budget: Arc<MemoryBudget>,
     policy: ShortagePolicy,
     is_read: bool,
+    pub(crate) cancellation: CancellationFlag,
     charged_size: AtomicU64,
     /// The share of the budget. It changes under the lock of `state`.
     granted_size: AtomicU64,
@@ -187,7 +190,13 @@ impl Reservation {
     /// Bytes in transit to or from a client count as long-lived above this size.
     const MAX_SHORT_TRANSFER_SIZE: u64 = 1 << 20;
 
+    /// Once the result is dropped, every charge fails, and so does every walk and every read of an uncached object.
+    pub fn create_cancellation_guard(&mut self) -> CancellationGuard {
+        self.cancellation.create_guard()
+    }
+
     pub fn charge_bytes(&self, byte_count: usize) -> Result<()> {
+        self.cancellation.check_cancellation()?;
         let size = self.charged_size.fetch_add(byte_count as u64, Relaxed) + byte_count as u64;
         if size <= self.granted_size.load(Relaxed) {
             return Ok(());

@@ -66,6 +66,11 @@ impl<'a> ObjectReader<'a> {
         self.reservation.map_or(Ok(()), |reservation| reservation.charge_bytes(byte_count))
     }
 
+    /// Fails if the task of the reservation has been cancelled.
+    pub fn check_cancellation(&self) -> Result<()> {
+        self.reservation.map_or(Ok(()), |reservation| reservation.cancellation.check_cancellation())
+    }
+
     /// Charges the temporary buffers for an object of `size` bytes.
     pub(crate) fn charge_object(&self, size: u64) -> Result<()> {
         self.reservation.map_or(Ok(()), |reservation| reservation.charge_object(size))

@@ -2,6 +2,7 @@
 
 mod base_pack;
 mod clonability;
+mod commit_graph;
 mod fetch;
 mod fuzz;
 mod ingest;
