@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use refquorum_config::{KeyFingerprint, TokenKey, TokenKeys};
+use refquorum_types::{Actor, ClusterVersion, Subject};
 use serde::{Deserialize, Serialize};
 
+use crate::token_id::find_expiry_time;
 use crate::{Error, ExpiryRule, NodeContext, Result};
 
 /// The verified token of a client, or the authority of a node itself. Every write takes one, and checks it again
@@ -19,6 +21,10 @@ struct VerifiedToken {
     expiry_unix_milliseconds: u64,
     key: KeyFingerprint,
     expiry_rule: ExpiryRule,
+    #[serde(with = "refquorum_types::added_field")]
+    issuer_id: Option<u128>,
+    #[serde(with = "refquorum_types::added_field")]
+    subject: Option<Subject>,
 }
 
 /// Identifies a token in the revocation list.
@@ -27,6 +33,9 @@ pub(crate) struct RevocationKey {
     pub id: u128,
     /// Unix seconds, rounded up.
     pub expires_at: u64,
+    /// The service token whose revocation ends this token too.
+    #[serde(with = "refquorum_types::added_field")]
+    pub issuer_id: Option<u128>,
 }
 
 impl Credential {
@@ -37,7 +46,20 @@ impl Credential {
             expiry_unix_milliseconds,
             key,
             expiry_rule: ExpiryRule::Estimate,
+            issuer_id: None,
+            subject: None,
         }))
+    }
+
+    /// `issuer_id` is that of the service token that has issued this one.
+    #[must_use]
+    pub fn with_issuer(self, issuer_id: Option<u128>) -> Self {
+        Self(self.0.map(|token| VerifiedToken { issuer_id, ..token }))
+    }
+
+    #[must_use]
+    pub fn with_subject(self, subject: Option<Subject>) -> Self {
+        Self(self.0.map(|token| VerifiedToken { subject, ..token }))
     }
 
     /// Returns the credential of a write that no client has requested, which passes every check.
@@ -76,6 +98,7 @@ impl VerifiedToken {
         RevocationKey {
             id: u128::from_be_bytes(self.id),
             expires_at: self.expiry_unix_milliseconds.div_ceil(1000),
+            issuer_id: self.issuer_id,
         }
     }
 
@@ -89,6 +112,19 @@ impl NodeContext {
     pub fn set_token_keys(&self, keys: &TokenKeys) {
         let fingerprints = keys.get_keys().iter().map(TokenKey::compute_fingerprint).collect();
         self.key_fingerprints.store(Arc::new(fingerprints));
+    }
+
+    /// Returns what a transaction records of `credential`: nothing for a node's own write, or in cluster version 6.
+    pub fn build_actor(&self, credential: &Credential) -> Option<Arc<Actor>> {
+        let token = credential.0.as_ref().filter(|_| self.has_version(ClusterVersion::V7))?;
+        let subject = token.subject.as_ref().map(|subject| subject.as_str().into());
+        Some(Arc::new(Actor { token_id: token.id, subject }))
+    }
+
+    /// Returns whether this node's list has the token or its issuer. After a read, that list is current.
+    pub(crate) fn has_revocation(&self, key: RevocationKey) -> bool {
+        let is_revoked = |id| self.is_token_revoked(id, find_expiry_time(id).unwrap_or(u64::MAX));
+        self.is_token_revoked(key.id, key.expires_at) || key.issuer_id.is_some_and(is_revoked)
     }
 
     /// Checks `credential` against this node's keys, cluster time and revocation list. After a read, that list is
@@ -116,9 +152,8 @@ impl NodeContext {
     /// A revocation takes precedence over an undecided `expiry_result`.
     fn complete_check(&self, token: &VerifiedToken, expiry_result: Result<()>) -> Result<()> {
         self.check_key(token.key)?;
-        let RevocationKey { id, expires_at } = token.get_revocation_key();
         match expiry_result {
-            Ok(()) | Err(Error::NoQuorum(_)) if self.is_token_revoked(id, expires_at) => {
+            Ok(()) | Err(Error::NoQuorum(_)) if self.has_revocation(token.get_revocation_key()) => {
                 Err(Error::RevokedToken)
             }
             result => result,

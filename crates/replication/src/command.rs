@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use refquorum_types::RefName;
+use refquorum_types::{Actor, RefName};
 
 use crate::name_index::NameMap;
 use crate::{Registers, Transaction, TransactionId, Value, Write};
@@ -37,6 +37,8 @@ pub struct UpdateRequest {
     /// Replaces [`Settings::max_registers_size`](crate::Settings::max_registers_size) for an import. The registers that
     /// no client can remove do not count towards it.
     pub max_import_size: Option<usize>,
+    /// See [`Transaction::actor`].
+    pub actor: Option<Arc<Actor>>,
     /// Opaque bytes that travel with the Accept: the new objects, if they are small.
     pub attachment: Bytes,
     /// The result of [`Self::build_transaction`], if the update may commit only as that transaction.
@@ -107,7 +109,8 @@ impl UpdateRequest {
         let build_write =
             |command: &Command| Write { name: command.name.clone(), value: command.new.clone() };
         let writes = self.commands.iter().map(build_write).collect();
-        Transaction::new(id, writes, self.removes_descendants, registers)
+        let transaction = Transaction::new(id, writes, self.removes_descendants, registers);
+        Transaction { actor: self.actor.clone(), ..transaction }
     }
 
     /// Returns the commands that fail against `registers`, by index. A failure may be reported to a

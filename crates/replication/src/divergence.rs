@@ -262,6 +262,7 @@ impl<H: Host> Replica<H> {
             writes: values.into_iter().map(|(name, value)| Write { name, value }).collect(),
             read_set: Vec::new(),
             removes_descendants: false,
+            actor: None,
         };
         merged.merge_registers(transaction.compute_changes(&merged));
         (merged, deleted_names)

@@ -1,6 +1,8 @@
 //! Reports the values that changes of the registers replace, from which the host keeps a history.
 
-use refquorum_types::{ObjectId, RefName};
+use std::sync::Arc;
+
+use refquorum_types::{Actor, ObjectId, RefName};
 
 use crate::divergence::ERA_SHIFT;
 use crate::{AcceptTime, Host, Record, Replica, TransactionId, Value, Vote, Write};
@@ -12,6 +14,8 @@ pub struct ReplacedValue {
     pub version: u64,
     pub oid: Option<ObjectId>,
     pub cause: ReplacementCause,
+    /// That of the transaction that the replica has applied or voted for.
+    pub actor: Option<Arc<Actor>>,
 }
 
 /// How a replica knows of a replacement. Each `accept_time` is that of a [`Vote`].
@@ -53,6 +57,7 @@ impl<H: Host> Replica<H> {
                 version: registers.get_version(name.as_str()),
                 oid: registers.get_register(name.as_str()).and_then(|register| register.get_oid()),
                 cause: ReplacementCause::from_vote(&vote, write),
+                actor: vote.transaction.actor.clone(),
             }));
         }
         values
@@ -69,6 +74,7 @@ impl<H: Host> Replica<H> {
     ) {
         // A replica can learn of a commit without an Accept, which has its time.
         let accepted = applied_id.map(|id| &self.pending.by_id[&id]);
+        let actor = accepted.and_then(|pending| pending.transaction.actor.as_ref());
         let accepted =
             accepted.filter(|pending| pending.accept_time.is_some() || pending.get_vote_sequence().is_some());
         let accept_time = accepted.map(|pending| pending.accept_time);
@@ -88,6 +94,7 @@ impl<H: Host> Replica<H> {
                     version,
                     oid,
                     cause,
+                    actor: actor.cloned(),
                 }));
             }
         }

@@ -1,8 +1,9 @@
 //! Transactions, and their relation to a snapshot of registers.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use refquorum_types::{ObjectId, RefName};
+use refquorum_types::{Actor, ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 
 use crate::name_index::iterate_covering_names;
@@ -36,6 +37,9 @@ pub struct Transaction {
     pub read_set: Vec<(RefName, u64)>,
     /// Drops the live descendants of the written names as well.
     pub removes_descendants: bool,
+    /// The token of the request. The protocol only carries it.
+    #[serde(with = "refquorum_types::added_field")]
+    pub actor: Option<Arc<Actor>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,7 +73,7 @@ impl Transaction {
         read_set.sort_unstable();
         read_set.dedup();
         let version = read_set.iter().map(|(_, version)| *version).max().unwrap_or(0) + 1;
-        Self { id, version, writes, read_set, removes_descendants }
+        Self { id, version, writes, read_set, removes_descendants, actor: None }
     }
 
     pub fn iterate_names(&self) -> impl Iterator<Item = &RefName> {

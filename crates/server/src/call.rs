@@ -123,7 +123,8 @@ impl Call<'_> {
     /// Returns what an update of refs needs to know of this request.
     pub fn build_writer(&self) -> Writer {
         let mut writer = Writer::new(self.credential, self.head.extensions.get().copied());
-        if !self.claims.is_admin() {
+        writer.is_admin = self.claims.is_admin();
+        if !writer.is_admin {
             writer.set_write_prefixes(self.claims.get_write_scope().iterate_prefixes());
         }
         writer

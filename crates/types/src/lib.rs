@@ -1,16 +1,20 @@
 //! Identifiers and names that every refquorum crate shares.
 
+mod actor;
 mod cluster_version;
 pub mod encoding;
 mod group;
 mod ref_name;
+mod ref_pattern;
 mod repository;
 
+pub use actor::{Actor, InvalidSubject, Subject};
 pub use cluster_version::ClusterVersion;
 pub use encoding::added_field;
 pub use gix_hash::ObjectId;
 pub use group::{Epoch, Group, GroupId, NodeId, QUORUM_SIZE, SEAT_COUNT, Seat};
 pub use ref_name::{InvalidRefName, MAX_REF_NAME_DEPTH, MAX_REF_NAME_LENGTH, RefName, iterate_ancestors};
+pub use ref_pattern::RefPattern;
 pub use repository::{
     InvalidRepositoryName, ObjectFormat, RepositoryId, RepositoryKey, RepositoryName, TransferState,
 };

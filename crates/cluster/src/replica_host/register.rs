@@ -104,6 +104,8 @@ pub(crate) struct AuthorizedSwap {
     /// Commits atomically with `swap`, in the same repository. Requires cluster version 7.
     #[serde(with = "refquorum_types::added_field")]
     second_swap: Option<SwapRegister>,
+    #[serde(with = "refquorum_types::added_field")]
+    actor: Option<Arc<refquorum_types::Actor>>,
 }
 
 impl Rpc for AuthorizedSwap {
@@ -113,14 +115,13 @@ impl Rpc for AuthorizedSwap {
     type Response = SwapOutcome;
 
     async fn execute(self, replicas: &Arc<ReplicaHost>, _caller: NodeId) -> RpcResult<SwapOutcome> {
-        let (Self { swap, token, second_swap }, context) = (self, replicas.context.clone());
+        let (Self { swap, token, second_swap, actor }, context) = (self, replicas.context.clone());
         let is_voter = || replicas.context.membership.get_acceptor_seats(&swap.repository).is_some();
         if !is_voter() {
             return Ok(SwapOutcome::NotVoter);
         }
         let handle = replicas.open_replica(&swap.repository).await?;
-        let is_token_valid =
-            move || token.is_none_or(|token| !context.is_token_revoked(token.id, token.expires_at));
+        let is_token_valid = move || token.is_none_or(|token| !context.has_revocation(token));
         let latest_transaction = Arc::new(std::sync::Mutex::default());
         let request = UpdateRequest {
             is_exclusive: handle.get_registers().iterate_prefix(&format!("{}/", swap.name)).next().is_some(),
@@ -133,6 +134,7 @@ impl Rpc for AuthorizedSwap {
                 })
                 .collect(),
             removes_descendants: swap.removes_descendants,
+            actor,
             latest_transaction: Some(latest_transaction.clone()),
             authorization: token.map(|_| replicas.build_authorization(&handle, is_token_valid.clone())),
             ..UpdateRequest::default()
@@ -227,7 +229,8 @@ impl ReplicaHost {
         swap: SwapRegister,
         second_swap: Option<SwapRegister>,
     ) -> Result<bool> {
-        let request = AuthorizedSwap { swap, token: credential.get_revocation_key(), second_swap };
+        let actor = self.context.build_actor(&credential);
+        let request = AuthorizedSwap { swap, token: credential.get_revocation_key(), second_swap, actor };
         for node in self.list_coordinators_by_space(request.swap.repository.group) {
             match self.call_node(node, request.clone()).await {
                 Ok(SwapOutcome::Swapped) => return Ok(true),

@@ -57,6 +57,8 @@ pub(super) struct CheckToken {
     repository: RepositoryId,
     token_id: u128,
     expires_at: u64,
+    #[serde(with = "refquorum_types::added_field")]
+    issuer_id: Option<u128>,
 }
 
 impl Rpc for CheckToken {
@@ -65,9 +67,10 @@ impl Rpc for CheckToken {
     type Response = Result<bool, String>;
 
     async fn execute(self, replicas: &Arc<ReplicaHost>, _caller: NodeId) -> RpcResult<Self::Response> {
+        let key = RevocationKey { id: self.token_id, expires_at: self.expires_at, issuer_id: self.issuer_id };
         match replicas.clone().renew_confirmation(replicas.open_voting_replica(&self.repository).await?).await
         {
-            Ok(()) => Ok(Ok(replicas.context.is_token_revoked(self.token_id, self.expires_at))),
+            Ok(()) => Ok(Ok(replicas.context.has_revocation(key))),
             // The caller asks the next voter.
             Err(error @ (ReadError::NotVoter | ReadError::Lagging)) => Err(error.into()),
             Err(error) => Ok(Err(error.to_string())),
@@ -163,8 +166,8 @@ impl ReplicaHost {
         repository: RepositoryId,
         token: Option<RevocationKey>,
     ) -> Result<()> {
-        let Some(RevocationKey { id: token_id, expires_at }) = token else { return Ok(()) };
-        let request = CheckToken { repository, token_id, expires_at };
+        let Some(RevocationKey { id: token_id, expires_at, issuer_id }) = token else { return Ok(()) };
+        let request = CheckToken { repository, token_id, expires_at, issuer_id };
         match self.call_coordinator(request.repository.group, |_| request.clone()).await? {
             true => Err(Error::RevokedToken),
             false => Ok(()),

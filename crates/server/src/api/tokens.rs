@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use http::StatusCode;
 use refquorum_cluster::token_id::find_expiry_time;
-use refquorum_types::RepositoryName;
+use refquorum_types::{ClusterVersion, RepositoryName, Subject};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -13,22 +13,24 @@ use super::parse_oid_field;
 use crate::call::Call;
 use crate::error::{Error, Result};
 use crate::response::{Response, build_empty_response, build_json_response};
-use crate::token::{Claims, Grant, RefPattern, WriteScope};
+use crate::token::{Claims, Grant, WriteScope, check_pattern_limits, parse_patterns, redact_tokens};
 
 const DEFAULT_TTL_SECONDS: u64 = 3600;
 const MAX_TTL_SECONDS: u64 = 10 * 366 * 24 * 3600;
-const MAX_PATTERN_COUNT: usize = 64;
-/// Keeps a token within the header limits of common clients and proxies.
-const MAX_TOTAL_PATTERN_LENGTH: usize = 4096;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct TokenRequest {
     /// `OWNER/NAME` of an existing repository. The token is valid only until that repository is renamed or deleted.
     repository: String,
-    /// Full ref names, or prefixes that end in `*`. Without any, the token is read-only.
+    /// Full ref names, or prefixes that end in `*`. Without any, the token writes no ref.
     #[serde(default)]
     write: Vec<String>,
+    /// The branches on which the token may land changes without the right to write them, in the same form.
+    #[serde(default)]
+    land: Vec<String>,
+    /// Names the holder in the ref history, in events and in the audit log. 1 to 128 bytes without control characters.
+    subject: Option<String>,
     /// The default is 3600.
     ttl_seconds: Option<u64>,
     /// A commit that the client has. If the repository has it too, a push omits all that it reaches.
@@ -57,21 +59,18 @@ pub(crate) async fn issue_token(call: &Call<'_>) -> Result<Response> {
             "ttl_seconds={ttl_seconds}, expected 1 to {MAX_TTL_SECONDS}"
         )));
     }
-    if request.write.len() > MAX_PATTERN_COUNT
-        || request.write.iter().map(String::len).sum::<usize>() > MAX_TOTAL_PATTERN_LENGTH
-    {
-        return Err(Error::from_invalid(format_args!(
-            "write exceeds {MAX_PATTERN_COUNT} patterns or {MAX_TOTAL_PATTERN_LENGTH} bytes"
-        )));
-    }
-    let patterns =
-        request.write.iter().map(|pattern| RefPattern::parse_str(pattern)).collect::<Result<_>>()?;
+    let patterns = parse_patterns("write", &request.write)?;
+    let (land_scope, subject) = (parse_land_scope(&request)?, parse_subject(request.subject.as_deref())?);
     let repository = call.open_repository(&name).await?;
+    if subject.is_some() || !request.land.is_empty() {
+        call.server.cluster.context.require_version(ClusterVersion::V7, "a token with subject or land")?;
+    }
     let key = Some(repository.get_token_key());
     let grant = Grant::Repository { name, key, write_scope: WriteScope::new(patterns) };
     let ttl = Duration::from_secs(ttl_seconds);
     let now = call.server.cluster.context.measure_token_time(call.credential.get_expiry_rule(), ttl).await?;
     let mut claims = Claims::new(grant, ttl, now, call.server.cluster.context.compute_token_deadline(ttl));
+    (claims.extension.land_scope, claims.extension.subject) = (land_scope, subject);
     claims.base_oid =
         parse_oid_field(repository.get_object_format(), "base_oid", request.base_oid.as_deref())?;
     let token = IssuedToken {
@@ -80,6 +79,25 @@ pub(crate) async fn issue_token(call: &Call<'_>) -> Result<Response> {
         expires_at: claims.get_expiry_time(),
     };
     Ok(build_json_response(StatusCode::CREATED, &token))
+}
+
+fn parse_land_scope(request: &TokenRequest) -> Result<WriteScope> {
+    let patterns = parse_patterns("land", &request.land)?;
+    check_pattern_limits("write with land", &[&request.write[..], &request.land].concat())?;
+    match patterns.iter().find(|pattern| !pattern.as_str().starts_with("refs/heads/")) {
+        Some(pattern) => Err(Error::from_invalid(redact_tokens(&format!(
+            "invalid land pattern \"{pattern}\", expected branches under refs/heads/"
+        )))),
+        None => Ok(WriteScope::new(patterns)),
+    }
+}
+
+/// Every reader of a repository sees a subject, so it must not be a token.
+fn parse_subject(text: Option<&str>) -> Result<Option<Subject>> {
+    if text.is_some_and(|text| redact_tokens(text) != text) {
+        return Err(Error::from_invalid("subject contains the prefix of a token"));
+    }
+    text.map(Subject::parse_str).transpose().map_err(Error::from_invalid)
 }
 
 #[derive(Deserialize, Serialize, ToSchema)]

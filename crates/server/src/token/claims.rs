@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use refquorum_cluster::Credential;
 use refquorum_cluster::token_id::build_token_id;
 use refquorum_config::KeyFingerprint;
-use refquorum_types::{ObjectId, RefName, RepositoryKey, RepositoryName};
+use refquorum_types::{ObjectId, RefName, RepositoryKey, RepositoryName, Subject};
 use serde::{Deserialize, Serialize};
 
 use super::{RefPattern, WriteScope};
@@ -24,9 +24,21 @@ pub(crate) struct Claims {
     /// A commit that the client has. If present, it follows the other claims in the token.
     #[serde(skip)]
     pub base_oid: Option<ObjectId>,
+    #[serde(skip)]
+    pub extension: Extension,
     /// The key that has verified the token.
     #[serde(skip)]
     pub(super) verifying_key: KeyFingerprint,
+}
+
+/// The claims that need cluster version 7.
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Extension {
+    pub subject: Option<Subject>,
+    /// The branches on which the token may land changes, besides those that it may write.
+    pub land_scope: WriteScope,
+    /// The service token that has issued this one, and whose revocation ends it.
+    pub issuer_id: Option<u128>,
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,7 +65,8 @@ impl Claims {
         let expiry_unix_milliseconds = get_unix_milliseconds(now).saturating_add(ttl_milliseconds);
         let id =
             build_token_id(rand::random(), expiry_unix_milliseconds.div_ceil(1000), deadline).to_be_bytes();
-        Self { id, expiry_unix_milliseconds, grant, base_oid: None, verifying_key: KeyFingerprint::default() }
+        let (base_oid, extension, verifying_key) = Default::default();
+        Self { id, expiry_unix_milliseconds, grant, base_oid, extension, verifying_key }
     }
 
     pub fn get_id(&self) -> u128 {
@@ -67,6 +80,8 @@ impl Claims {
 
     pub fn build_credential(&self) -> Credential {
         Credential::from_token(self.get_id(), self.expiry_unix_milliseconds, self.verifying_key)
+            .with_subject(self.extension.subject)
+            .with_issuer(self.extension.issuer_id)
     }
 
     pub fn is_admin(&self) -> bool {
@@ -108,9 +123,31 @@ impl Claims {
         }
     }
 
+    pub fn estimate_pattern_size(&self) -> usize {
+        self.get_write_scope().estimate_size() + self.extension.land_scope.estimate_size()
+    }
+
+    pub fn has_land_patterns(&self) -> bool {
+        !self.extension.land_scope.get_patterns().is_empty()
+    }
+
+    /// `target` is the branch, and not its name under `refs/land/`.
+    #[allow(dead_code, reason = "no route lands changes yet")]
+    pub fn check_land(&self, target: &RefName) -> Result<()> {
+        let scopes = [self.get_write_scope(), &self.extension.land_scope];
+        match scopes.iter().any(|scope| scope.has_match(target.as_str())) {
+            true => Ok(()),
+            false => Err(Error::from_forbidden(format_args!(
+                "permission denied: the token cannot land on {target}"
+            ))),
+        }
+    }
+
     pub fn check_push(&self) -> Result<()> {
         match self.get_write_scope().get_patterns() {
-            [] => Err(Error::from_forbidden("permission denied: the token is read-only")),
+            [] if !self.has_land_patterns() => {
+                Err(Error::from_forbidden("permission denied: the token is read-only"))
+            }
             _ => Ok(()),
         }
     }

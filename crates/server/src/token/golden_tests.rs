@@ -3,10 +3,11 @@
 use refquorum_golden::{Samples, register_type};
 use refquorum_types::ObjectId;
 
-use super::Claims;
+use super::claims::{Claims, Extension};
 
 register_type!("claims", Claims);
 register_type!("claims-with-base", (Claims, ObjectId));
+register_type!("claims-extension", Extension);
 
 #[test]
 fn matches_golden_bytes() {

@@ -3,6 +3,7 @@
 mod claims;
 #[cfg(test)]
 mod golden_tests;
+mod payload;
 mod scope;
 
 use std::sync::Arc;
@@ -14,17 +15,19 @@ use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD};
 pub(crate) use claims::{Claims, Grant, get_unix_milliseconds};
 use http::{HeaderValue, StatusCode};
 use parking_lot::RwLock;
+use payload::{decode_claims, encode_claims};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use refquorum_config::TokenKeys;
-pub(crate) use scope::{RefPattern, WriteScope};
+pub(crate) use refquorum_types::RefPattern;
+pub(crate) use scope::{WriteScope, check_pattern_limits, parse_patterns};
 
 use crate::error::{Error, Result};
 
 const TOKEN_PREFIX: &str = "rq1.";
 const CACHE_SIZE: u64 = 32 << 20;
 /// Approximate memory of a cache entry without its patterns.
-const CACHE_ENTRY_SIZE: u64 = 256;
+const CACHE_ENTRY_SIZE: u64 = 448;
 
 /// Returns an admin token that is valid for `ttl` on every node that has the signing key of `keys`.
 pub fn sign_admin_token(keys: &TokenKeys, ttl: Duration) -> String {
@@ -32,13 +35,8 @@ pub fn sign_admin_token(keys: &TokenKeys, ttl: Duration) -> String {
 }
 
 fn sign_claims(keys: &TokenKeys, claims: &Claims) -> String {
-    let mut payload = Vec::new();
-    postcard::to_extend(claims, &mut payload).expect("encoding into a vector cannot fail");
-    if let Some(base_oid) = &claims.base_oid {
-        postcard::to_extend(base_oid, &mut payload).expect("encoding into a vector cannot fail");
-    }
     let key = keys.get_signing_key();
-    let message = format!("{TOKEN_PREFIX}{}.{}", key.id, URL_SAFE_NO_PAD.encode(payload));
+    let message = format!("{TOKEN_PREFIX}{}.{}", key.id, URL_SAFE_NO_PAD.encode(encode_claims(claims)));
     format!("{message}.{}", URL_SAFE_NO_PAD.encode(hmac::sign(&key.create_mac_key(), message.as_bytes())))
 }
 
@@ -48,12 +46,7 @@ fn verify_token(keys: &TokenKeys, token: &str) -> Option<Claims> {
     let (key_id, payload) = message.strip_prefix(TOKEN_PREFIX)?.split_once('.')?;
     let key = keys.find_key(key_id)?;
     hmac::verify(&key.create_mac_key(), message.as_bytes(), &URL_SAFE_NO_PAD.decode(mac).ok()?).ok()?;
-    let payload = URL_SAFE_NO_PAD.decode(payload).ok()?;
-    let mut claims = postcard::from_bytes_exact(&payload).ok().or_else(|| {
-        let (mut claims, base_oid): (Claims, _) = postcard::from_bytes_exact(&payload).ok()?;
-        claims.base_oid = Some(base_oid);
-        Some(claims)
-    })?;
+    let mut claims = decode_claims(&URL_SAFE_NO_PAD.decode(payload).ok()?)?;
     claims.verifying_key = key.compute_fingerprint();
     Some(claims)
 }
@@ -88,7 +81,7 @@ struct ClaimsWeighter;
 
 impl Weighter<HeaderDigest, Arc<Claims>> for ClaimsWeighter {
     fn weight(&self, _digest: &HeaderDigest, claims: &Arc<Claims>) -> u64 {
-        CACHE_ENTRY_SIZE + claims.get_write_scope().estimate_size() as u64
+        CACHE_ENTRY_SIZE + claims.estimate_pattern_size() as u64
     }
 }
 

@@ -3,52 +3,45 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
-use refquorum_types::RefName;
+use refquorum_types::{RefName, RefPattern};
 use serde::{Deserialize, Serialize};
 
+use super::redact_tokens;
 use crate::error::{Error, Result};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum RefPattern {
-    Name(RefName),
-    /// Matches every name that starts with these bytes.
-    Prefix(Arc<str>),
+const MAX_PATTERN_COUNT: usize = 64;
+/// Keeps a token within the header limits of common clients and proxies.
+const MAX_TOTAL_PATTERN_LENGTH: usize = 4096;
+
+/// `fields` names the JSON fields that `patterns` are from.
+pub(crate) fn check_pattern_limits(fields: &str, patterns: &[String]) -> Result<()> {
+    if patterns.len() > MAX_PATTERN_COUNT
+        || patterns.iter().map(String::len).sum::<usize>() > MAX_TOTAL_PATTERN_LENGTH
+    {
+        return Err(Error::from_invalid(format_args!(
+            "{fields} exceeds {MAX_PATTERN_COUNT} patterns or {MAX_TOTAL_PATTERN_LENGTH} bytes"
+        )));
+    }
+    Ok(())
 }
 
-impl RefPattern {
-    /// Parses a full ref name, or a prefix of at least `refs/` followed by `*`.
-    pub fn parse_str(text: &str) -> Result<Self> {
-        let pattern = match text.strip_suffix('*') {
-            Some(prefix) => {
-                RefName::parse_bytes(format!("{prefix}x/x").as_bytes()).map(|_| Self::Prefix(prefix.into()))
-            }
-            None => RefName::parse_bytes(text.as_bytes()).map(Self::Name),
-        };
-        pattern.map_err(|error| {
+/// Parses the value of the JSON field `field`.
+pub(crate) fn parse_patterns(field: &str, patterns: &[String]) -> Result<Vec<RefPattern>> {
+    check_pattern_limits(field, patterns)?;
+    let parse_pattern = |text: &String| {
+        RefPattern::parse_str(text).map_err(|error| {
             Error::from_invalid(format_args!(
-                "invalid write pattern {text:?}, expected a full ref name or a prefix with one final *: {}",
+                "invalid {field} pattern {:?}, expected a full ref name or a prefix with one final *: {}",
+                redact_tokens(text),
                 error.reason
             ))
         })
-    }
-
-    fn as_str(&self) -> &str {
-        match self {
-            Self::Name(name) => name.as_str(),
-            Self::Prefix(prefix) => prefix,
-        }
-    }
-
-    fn is_match(&self, name: &str) -> bool {
-        match self {
-            Self::Name(own_name) => own_name.as_str() == name,
-            Self::Prefix(prefix) => name.starts_with(&**prefix),
-        }
-    }
+    };
+    patterns.iter().map(parse_pattern).collect()
 }
 
 /// Sorted and disjoint patterns, so that their matches follow each other in byte order.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct WriteScope(Vec<RefPattern>);
 
 impl WriteScope {

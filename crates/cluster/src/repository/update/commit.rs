@@ -82,6 +82,11 @@ impl Update<'_> {
         commands.extend(permit.build_release_command());
         let mut request = snapshot.build_request(commands);
         request.update.attachment = self.stored_pack.attachment.clone();
+        request.update.actor = self
+            .writer
+            .actor_override
+            .clone()
+            .unwrap_or_else(|| context.build_actor(&self.writer.credential));
         // Concurrent updates can take the exported repository above the threshold, but not above `max_refs_size`.
         request.update.max_import_size =
             self.writer.is_import.then_some(context.config.limits.max_refs_size as usize);

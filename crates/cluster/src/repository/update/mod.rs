@@ -23,7 +23,7 @@ use std::sync::Arc;
 use refquorum_git::{Error as GitError, ObjectKind, PackData, ShortagePolicy};
 use refquorum_replication::{Command, Guard, ReadError, Rejection, Selector, Value};
 use refquorum_storage::Pin;
-use refquorum_types::{ObjectId, RefName};
+use refquorum_types::{Actor, ObjectId, RefName};
 use smallvec::SmallVec;
 
 use self::large_updates::MAX_SMALL_SIZE;
@@ -48,13 +48,25 @@ pub struct Writer {
     namespace_prefixes: SmallVec<[Arc<str>; 2]>,
     /// Set for an administrator's import. See [`refquorum_git::CheckLevel::for_import`].
     pub is_import: bool,
+    /// Set for an admin token, which `read_only` and `protected_refs` do not bind.
+    pub is_admin: bool,
+    /// Replaces the credential's token in the history and in events, for an update on behalf of several tokens.
+    pub actor_override: Option<Option<Arc<Actor>>>,
 }
 
 impl Writer {
     /// `proxied_write` is the extension of a request that a peer has proxied.
     pub fn new(credential: Credential, proxied_write: Option<ProxiedWrite>) -> Self {
         let (limited_prefixes, namespace_prefixes) = Default::default();
-        Self { credential, proxied_write, limited_prefixes, namespace_prefixes, is_import: false }
+        Self {
+            credential,
+            proxied_write,
+            limited_prefixes,
+            namespace_prefixes,
+            is_import: false,
+            is_admin: false,
+            actor_override: None,
+        }
     }
 }
 

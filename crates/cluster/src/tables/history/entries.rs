@@ -2,11 +2,12 @@
 
 use std::cmp::Reverse;
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use refquorum_replication::ReplacementCause;
 use refquorum_storage::{RootVisitor, StateBatch, Storage};
-use refquorum_types::{Epoch, ObjectId, RefName, RepositoryId};
+use refquorum_types::{Actor, Epoch, ObjectId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeContext;
@@ -41,6 +42,9 @@ pub(crate) struct HistoryEntry {
     /// That of the latest recovery when the replica recorded the entry.
     #[serde(with = "refquorum_types::added_field")]
     pub recovery_epoch: Option<Epoch>,
+    /// The token of the transaction that replaces `oid`.
+    #[serde(with = "refquorum_types::added_field")]
+    pub actor: Option<Arc<Actor>>,
     /// The start of the age of a decoded entry, on the replica that has stored it.
     #[serde(skip)]
     pub observed_at: RunningTime,
@@ -77,6 +81,8 @@ struct StoredEntry {
     voted_oid: Option<Option<ObjectId>>,
     #[serde(with = "refquorum_types::added_field")]
     recovery_epoch: Option<Epoch>,
+    #[serde(with = "refquorum_types::added_field")]
+    actor: Option<Arc<Actor>>,
 }
 
 #[cfg(test)]
@@ -92,7 +98,7 @@ impl HistoryEntry {
         let transaction_time =
             Some(accept_time.map_or(time, |accept| SystemTime::UNIX_EPOCH + accept.unix_time));
         let truncation_count = accept_time.unwrap_or_default().truncation_count;
-        let (next_oid, recovery_epoch, observed_at) = Default::default();
+        let (next_oid, recovery_epoch, actor, observed_at) = Default::default();
         Self {
             version,
             oid,
@@ -103,6 +109,7 @@ impl HistoryEntry {
             truncation_count,
             voted_oid,
             recovery_epoch,
+            actor,
             observed_at,
         }
     }
@@ -197,6 +204,7 @@ pub(crate) fn encode_entry(entry: &HistoryEntry, observed_at: RunningTime) -> Ve
             observed_at,
             voted_oid,
             recovery_epoch,
+            actor: entry.actor.clone(),
         }),
     }
 }
@@ -227,6 +235,7 @@ pub(crate) fn decode_entry(key: &[u8], value: &[u8]) -> io::Result<HistoryEntry>
             observed_at,
             voted_oid,
             recovery_epoch,
+            actor,
         } = decode_value(value)?;
         HistoryEntry {
             version,
@@ -238,6 +247,7 @@ pub(crate) fn decode_entry(key: &[u8], value: &[u8]) -> io::Result<HistoryEntry>
             truncation_count,
             voted_oid,
             recovery_epoch,
+            actor,
             observed_at,
         }
     })

@@ -74,7 +74,7 @@ impl DerivedTable for HistoryTable {
                     has_new_horizon |= name.as_str() == HORIZON_NAME;
                     batch.schedule_collection(context.get_system_time());
                 }
-                Record::Replaced(ReplacedValue { name, version, oid, cause }) if has_history(name) => {
+                Record::Replaced(ReplacedValue { name, version, oid, cause, actor }) if has_history(name) => {
                     let needs_entry = match cause {
                         ReplacementCause::Missed => false,
                         // A value that is merged together with a truncation may be one that the truncation has removed.
@@ -83,7 +83,7 @@ impl DerivedTable for HistoryTable {
                     };
                     if needs_entry && !retention.is_zero() {
                         let entry = HistoryEntry::new(*version, *oid, *cause, step.get_date());
-                        let mut entry = entry.apply_context(context);
+                        let mut entry = HistoryEntry { actor: actor.clone(), ..entry.apply_context(context) };
                         if *cause == ReplacementCause::Resolved {
                             entry.truncation_count = step.truncation_count;
                         }
@@ -173,17 +173,17 @@ impl DerivedTable for HistoryTable {
         let (local, copies) = (snapshots.0.get_registers(), snapshots.1);
         let date = Horizon::from_snapshots(snapshots).limit_date(context.estimate_cluster_time());
         let writes = copy.votes.iter().flat_map(|vote| {
-            vote.transaction
-                .writes
-                .iter()
-                .map(move |write| (&write.name, ReplacementCause::from_vote(vote, write)))
+            vote.transaction.writes.iter().map(move |write| {
+                (&write.name, ReplacementCause::from_vote(vote, write), &vote.transaction.actor)
+            })
         });
-        let rows = writes.filter(|(name, _)| has_history(name)).filter_map(|(name, cause)| {
+        let rows = writes.filter(|(name, ..)| has_history(name)).filter_map(|(name, cause, actor)| {
             let version = get_version(copy, name);
             let is_replaced = local.get_version(name.as_str()) > version
                 || copies.iter().any(|other| get_version(other, name) > version);
             let oid = find_register(copy, name.as_str()).and_then(Register::get_oid);
             let entry = HistoryEntry::new(version, oid, cause, date).apply_context(context);
+            let entry = HistoryEntry { actor: actor.clone(), ..entry };
             is_replaced.then(|| (build_key(name, version), encode_entry(&entry, context.get_running_time())))
         });
         rows.collect()

@@ -1,0 +1,74 @@
+//! Who has requested a write.
+
+use arrayvec::ArrayString;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+const MAX_SUBJECT_LENGTH: usize = 128;
+
+/// The token of a write. It holds no secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Actor {
+    pub token_id: [u8; 16],
+    pub subject: Option<Box<str>>,
+}
+
+impl Actor {
+    pub fn format_token_id(&self) -> String {
+        format!("{:032x}", u128::from_be_bytes(self.token_id))
+    }
+}
+
+/// The name that the issuer of a token has given to its holder. It is stored inline, so a credential is `Copy`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Subject(ArrayString<MAX_SUBJECT_LENGTH>);
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidSubject {
+    #[error("subject has {0} bytes, expected 1 to {MAX_SUBJECT_LENGTH}")]
+    Length(usize),
+    #[error("subject has the control character {0:?}")]
+    ControlCharacter(char),
+}
+
+impl Subject {
+    pub fn parse_str(text: &str) -> Result<Self, InvalidSubject> {
+        match (ArrayString::from(text), text.chars().find(|character| character.is_control())) {
+            (Ok(_), Some(character)) => Err(InvalidSubject::ControlCharacter(character)),
+            (Ok(subject), None) if !text.is_empty() => Ok(Self(subject)),
+            _ => Err(InvalidSubject::Length(text.len())),
+        }
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl Serialize for Subject {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self.as_str())
+    }
+}
+
+impl<'de> Deserialize<'de> for Subject {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        ArrayString::from(&String::deserialize(deserializer)?).map(Self).map_err(serde::de::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limits_a_subject_by_bytes_and_rejects_control_characters() {
+        for (text, expected) in [
+            ("é".repeat(64), Ok(())),
+            ("é".repeat(64) + "a", Err(InvalidSubject::Length(129))),
+            (String::new(), Err(InvalidSubject::Length(0))),
+            ("a\nb".into(), Err(InvalidSubject::ControlCharacter('\n'))),
+        ] {
+            assert_eq!(Subject::parse_str(&text).map(drop), expected, "text={text:?}");
+        }
+    }
+}
