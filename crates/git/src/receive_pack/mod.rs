@@ -44,11 +44,36 @@ pub fn encode_report<'a>(
         }
         encode_flush(&mut report);
     }
+    frame_report(output, capabilities, &report);
+}
+
+/// Appends the complete response to a push of the one ref `name`, for which the server has moved another ref from
+/// `old_oid` to `new_oid`. It does not name that ref, or Git would move its tracking ref to a commit that it lacks.
+pub fn encode_rewritten_report(
+    output: &mut Vec<u8>,
+    capabilities: &Capabilities,
+    name: &[u8],
+    old_oid: &ObjectId,
+    new_oid: &ObjectId,
+) {
+    if !capabilities.report_status_v2 {
+        return encode_report(output, capabilities, Ok(()), [(name, Ok(()))]);
+    }
+    let mut report = Vec::new();
+    encode_report_line(&mut report, &[b"unpack ok"]);
+    encode_report_line(&mut report, &[b"ok", name]);
+    encode_report_line(&mut report, &[b"option old-oid", old_oid.to_string().as_bytes()]);
+    encode_report_line(&mut report, &[b"option new-oid", new_oid.to_string().as_bytes()]);
+    encode_flush(&mut report);
+    frame_report(output, capabilities, &report);
+}
+
+fn frame_report(output: &mut Vec<u8>, capabilities: &Capabilities, report: &[u8]) {
     if capabilities.side_band {
-        encode_band(output, Band::Data, &report);
+        encode_band(output, Band::Data, report);
         encode_flush(output);
     } else {
-        output.extend_from_slice(&report);
+        output.extend_from_slice(report);
     }
 }
 

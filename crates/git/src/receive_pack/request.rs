@@ -23,6 +23,8 @@ pub struct Command {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Capabilities {
     pub report_status: bool,
+    /// Implies `report_status`.
+    pub report_status_v2: bool,
     pub side_band: bool,
     pub atomic: bool,
     pub push_options: bool,
@@ -101,7 +103,10 @@ impl PushParser {
         let capabilities = &mut self.request.capabilities;
         for capability in capability_list.split(|byte| matches!(byte, 0 | b' ')) {
             match capability {
-                b"report-status" | b"report-status-v2" => capabilities.report_status = true,
+                b"report-status" => capabilities.report_status = true,
+                b"report-status-v2" => {
+                    (capabilities.report_status, capabilities.report_status_v2) = (true, true)
+                }
                 b"side-band-64k" => capabilities.side_band = true,
                 b"atomic" => capabilities.atomic = true,
                 b"push-options" => capabilities.push_options = true,

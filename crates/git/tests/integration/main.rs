@@ -8,6 +8,7 @@ mod fuzz;
 mod ingest;
 mod inventory;
 mod memory_budget;
+mod merge;
 mod peer;
 mod push;
 mod reader;

@@ -1,0 +1,165 @@
+//! The objects of a batch of changes, and their pack.
+
+use bytes::Bytes;
+use refquorum_types::ObjectId;
+
+use crate::delta::create_delta;
+use crate::memory::PeakSize;
+use crate::object::{Commit, TreeDiff};
+use crate::{BYTES_PER_OID, ObjectKind, ObjectReader, OidMap, OidSet, PackWriter, Result, hash_object};
+
+/// The replicas fetch a larger object of a source, so that the other changes do not wait for its delta.
+const MAX_COPIED_SIZE: u64 = 1 << 20;
+
+struct NewObject {
+    oid: ObjectId,
+    kind: ObjectKind,
+    data: Bytes,
+    /// The previous version, and the delta from it.
+    delta: Option<(ObjectId, Vec<u8>)>,
+}
+
+/// The stored objects, and those of the pack in memory.
+pub(super) struct NewObjects<'a> {
+    pub reader: ObjectReader<'a>,
+    objects: Vec<NewObject>,
+    indexes: OidMap<usize>,
+    /// The stored delta bases. A pack that had one of them again could contain a cycle of deltas.
+    stored_bases: OidSet,
+    /// The objects of the current source that [`Self::copy_object`] adds to the pack.
+    pub unreplicated_oids: OidSet,
+    /// The inflated size of the pack.
+    pub size: usize,
+    peak_size: PeakSize,
+}
+
+impl<'a> NewObjects<'a> {
+    pub fn new(reader: ObjectReader<'a>) -> Self {
+        let (objects, indexes, stored_bases, unreplicated_oids, size, peak_size) = Default::default();
+        Self { reader, objects, indexes, stored_bases, unreplicated_oids, size, peak_size }
+    }
+
+    pub fn count_objects(&self) -> usize {
+        self.objects.len()
+    }
+
+    pub fn truncate_objects(&mut self, object_count: usize) {
+        for object in self.objects.drain(object_count..) {
+            self.indexes.remove(&object.oid);
+            self.size -= object.data.len();
+        }
+    }
+
+    pub fn find_size(&self, oid: &ObjectId) -> Result<u64> {
+        match self.indexes.get(oid) {
+            Some(index) => Ok(self.objects[*index].data.len() as u64),
+            None => Ok(self.reader.get_entry(oid)?.header.size),
+        }
+    }
+
+    pub fn load_data(&self, oid: &ObjectId, kind: ObjectKind) -> Result<Bytes> {
+        match self.indexes.get(oid).map(|index| &self.objects[*index]) {
+            Some(object) if object.kind == kind => Ok(object.data.clone()),
+            _ => self.reader.load_data(oid, kind),
+        }
+    }
+
+    /// `None` stands for an empty directory.
+    pub fn load_tree(&self, oid: Option<ObjectId>) -> Result<Bytes> {
+        oid.map_or(Ok(Bytes::new()), |oid| self.load_data(&oid, ObjectKind::Tree))
+    }
+
+    pub fn load_commit<T>(&self, oid: &ObjectId, extract_fields: impl FnOnce(Commit<'_>) -> T) -> Result<T> {
+        let data = self.load_data(oid, ObjectKind::Commit)?;
+        let commit = Commit::parse_bytes(self.reader.get_object_format(), &data);
+        Ok(extract_fields(commit.map_err(|error| error.attach_object(oid, ObjectKind::Commit))?))
+    }
+
+    pub fn find_root_tree(&self, commit: &ObjectId) -> Result<ObjectId> {
+        self.load_commit(commit, |commit| commit.tree)
+    }
+
+    /// `previous` is the object of the same kind that the new one replaces.
+    pub fn add_object(
+        &mut self,
+        kind: ObjectKind,
+        data: Vec<u8>,
+        previous: Option<ObjectId>,
+    ) -> Result<ObjectId> {
+        let oid = hash_object(self.reader.get_object_format(), kind, &data)?;
+        self.insert_object(oid, kind, data.into(), previous).map(|()| oid)
+    }
+
+    /// Adds the stored `oid` and the trees and blobs that it reaches, as far as they are in `unreplicated_oids`.
+    pub fn copy_object(&mut self, oid: ObjectId, kind: ObjectKind, previous: Option<ObjectId>) -> Result<()> {
+        let mut pending = vec![(oid, kind, previous)];
+        while let Some((oid, kind, previous)) = pending.pop() {
+            if !self.unreplicated_oids.contains(&oid)
+                || self.omits_object(&oid)
+                || self.find_size(&oid)? > MAX_COPIED_SIZE
+            {
+                continue;
+            }
+            let data = self.load_data(&oid, kind)?;
+            self.insert_object(oid, kind, data.clone(), previous)?;
+            if kind == ObjectKind::Commit {
+                let (tree, parent) =
+                    self.load_commit(&oid, |commit| (commit.tree, commit.parents.first().copied()))?;
+                let parent_tree = parent.map(|parent| self.find_root_tree(&parent)).transpose()?;
+                pending.push((tree, ObjectKind::Tree, parent_tree));
+            } else if kind == ObjectKind::Tree {
+                for change in
+                    TreeDiff::new(self.reader.get_object_format(), &self.load_tree(previous)?, &data)
+                {
+                    let change = change.map_err(|error| error.attach_object(&oid, kind))?;
+                    let [old, new] = [change.old, change.new].map(|entry| entry?.get_link());
+                    let find_previous = |kind| old.filter(|old| old.1 == kind).map(|old| old.0);
+                    pending.extend(new.map(|(oid, kind)| (oid, kind, find_previous(kind))));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn omits_object(&self, oid: &ObjectId) -> bool {
+        self.indexes.contains_key(oid) || self.stored_bases.contains(oid)
+    }
+
+    fn insert_object(
+        &mut self,
+        oid: ObjectId,
+        kind: ObjectKind,
+        data: Bytes,
+        previous: Option<ObjectId>,
+    ) -> Result<()> {
+        if previous == Some(oid) || self.omits_object(&oid) {
+            return Ok(());
+        }
+        // The content, its delta and its entry in the pack.
+        let memory_size = 3 * (self.size + data.len()) + 4 * BYTES_PER_OID * self.objects.len();
+        self.reader.charge_bytes(self.peak_size.record_size(memory_size))?;
+        let build_delta =
+            |base| self.load_data(&base, kind).map(|base_data| (base, create_delta(&base_data, &data)));
+        let delta = previous.map(build_delta).transpose()?.filter(|(_, delta)| delta.len() < data.len());
+        self.stored_bases
+            .extend(delta.iter().map(|(base, _)| *base).filter(|base| !self.indexes.contains_key(base)));
+        self.size += data.len();
+        self.indexes.insert(oid, self.objects.len());
+        self.objects.push(NewObject { oid, kind, data, delta });
+        Ok(())
+    }
+
+    /// Returns a thin pack.
+    pub fn build_pack(self) -> Result<Bytes> {
+        let mut pack = PackWriter::new(self.reader.get_object_format());
+        for NewObject { kind, data, delta, .. } in self.objects {
+            // The delta of a tree is mostly an oid.
+            pack.set_compression_level(u8::from(kind != ObjectKind::Tree));
+            match delta {
+                Some((base, delta)) => pack.add_ref_delta(&base, &delta),
+                None => pack.add_object(kind, &data),
+            };
+        }
+        Ok(pack.finish_pack()?.into())
+    }
+}
