@@ -12,7 +12,8 @@ use refquorum_types::RefName;
 
 use crate::encoding::{decode_for_update, encode_value};
 use crate::tables::registers::receipts::{
-    MAX_RECEIPTS_PER_REF, RECEIPT_PREFIX, Receipt, RequestDigest, decode_receipts, find_next_eviction,
+    MAX_RECEIPTS_PER_REF, RECEIPT_PREFIX, Receipt, ReceiptKind, RequestDigest, decode_receipts,
+    list_next_evictions,
 };
 use crate::{RefError, RefUpdate, Repository, Result, Writer};
 
@@ -112,13 +113,26 @@ impl Repository {
     pub async fn find_any_receipt(&self, name: &RefName, digest: RequestDigest) -> Result<Option<Receipt>> {
         let (registers, register_name) = (self.handle.get_registers(), build_register_name(name));
         let is_full =
-            find_next_eviction(&register_name, registers.get_value(register_name.as_str())).is_some();
+            !list_next_evictions(&register_name, registers.get_value(register_name.as_str())).is_empty();
         match find_receipt(&registers, name, digest)? {
             None if is_full => {
                 Ok(self.find_archived_receipt(digest).await?.filter(|receipt| receipt.is_valid_for(name)))
             }
             receipt => Ok(receipt),
         }
+    }
+
+    /// Returns the deletions of some expired registers, if a write of the register `name` would create it.
+    pub(super) async fn sweep_receipts(&self, registers: &Registers, name: &RefName) -> Result<Vec<Command>> {
+        let mut others = Vec::new();
+        if registers.get_value(name.as_str()).is_none() {
+            let mut cursor = self.handle.admission.sweep_cursor.lock();
+            let start = cursor.clone().unwrap_or_else(|| name.clone());
+            for (name, value) in iterate_registers(registers, &start).take(SWEPT_REGISTER_COUNT) {
+                others.push((cursor.insert(name.clone()).clone(), value.clone()));
+            }
+        }
+        Box::pin(self.repositories.select_expired_receipts(&self.handle.id, others)).await
     }
 
     /// Applies `updates`, of which there is at least one, and stores a receipt with the first ref, atomically. `commit`
@@ -140,7 +154,14 @@ impl Repository {
         let (oid, tree, parent_time) = commit
             .as_ref()
             .map_or((null_oid, null_oid, i64::MIN), |commit| (commit.oid, commit.tree, commit.parent_time));
-        let receipt = Receipt { digest, oid, tree, time, max_parent_time: Some(parent_time) };
+        let receipt = Receipt {
+            digest,
+            oid,
+            tree,
+            time,
+            max_parent_time: Some(parent_time),
+            kind: ReceiptKind::Update,
+        };
         let (name, mut rejection) = (build_register_name(&update.name), None);
         loop {
             // The update fails unless the register of receipts is as in this snapshot.
@@ -148,7 +169,7 @@ impl Repository {
             if let Some(earlier) = find_receipt(&registers, &update.name, digest)? {
                 return self.read_refs([]).await.map(|_| Ok(Some(earlier)));
             }
-            let oldest_receipt = find_next_eviction(&name, registers.get_value(name.as_str()));
+            let oldest_receipt = list_next_evictions(&name, registers.get_value(name.as_str())).pop();
             if oldest_receipt.is_some_and(|oldest| oldest.may_cover_request(parent_time, time))
                 && let Some(earlier) = Box::pin(self.find_any_receipt(&update.name, digest)).await?
             {
@@ -159,16 +180,8 @@ impl Repository {
             if let Some(error) = rejection {
                 return Ok(Err(error));
             }
-            let (expected, mut others) = (registers.get_value(name.as_str()), Vec::new());
-            if expected.is_none() {
-                let mut cursor = self.handle.admission.sweep_cursor.lock();
-                let start = cursor.clone().unwrap_or_else(|| name.clone());
-                for (name, value) in iterate_registers(&registers, &start).take(SWEPT_REGISTER_COUNT) {
-                    others.push((cursor.insert(name.clone()).clone(), value.clone()));
-                }
-            }
-            let mut commands =
-                Box::pin(self.repositories.select_expired_receipts(&self.handle.id, others)).await?;
+            let expected = registers.get_value(name.as_str());
+            let mut commands = self.sweep_receipts(&registers, &name).await?;
             commands.push(build_command(&name, expected, receipt, now)?);
             // A lagging replica may receive the hashed register only when the update makes it catch up.
             let hashed_name = build_hashed_name(&update.name);
@@ -206,7 +219,8 @@ mod tests {
             (build_register_name(&RefName::from_trusted(name)), ObjectFormat::Sha1.to_hash_kind().null());
         let digest = RequestDigest::from_bytes(&request.to_le_bytes());
         let time = UNIX_EPOCH + Duration::from_hours(hours);
-        let receipt = Receipt { digest, oid, tree: oid, time, max_parent_time: None };
+        let receipt =
+            Receipt { digest, oid, tree: oid, time, max_parent_time: None, kind: ReceiptKind::Update };
         if decode_receipts(registers.get(&name)).unwrap().iter().any(|other| other.digest == digest) {
             return false;
         }
@@ -254,8 +268,14 @@ mod tests {
     #[test]
     fn receipt_without_a_parent_time_covers_every_request_until_its_expiry() {
         let (oid, time) = (ObjectFormat::Sha1.to_hash_kind().null(), UNIX_EPOCH);
-        let receipt =
-            Receipt { digest: RequestDigest::from_bytes(b""), oid, tree: oid, time, max_parent_time: None };
+        let receipt = Receipt {
+            digest: RequestDigest::from_bytes(b""),
+            oid,
+            tree: oid,
+            time,
+            max_parent_time: None,
+            kind: ReceiptKind::Update,
+        };
         let expiry = time + RECEIPT_RETENTION;
         assert!(
             [0, 86_400, 86_401].iter().all(|parent_time| receipt.may_cover_request(*parent_time, expiry))
@@ -281,8 +301,14 @@ mod tests {
     /// Returns the creation of a register of about `size` bytes.
     fn build_creation(name: RefName, size: usize, time: SystemTime) -> Command {
         let oid = hash_object(ObjectFormat::Sha1, ObjectKind::Commit, b"").unwrap();
-        let receipt =
-            Receipt { digest: RequestDigest::from_bytes(b""), oid, tree: oid, time, max_parent_time: None };
+        let receipt = Receipt {
+            digest: RequestDigest::from_bytes(b""),
+            oid,
+            tree: oid,
+            time,
+            max_parent_time: None,
+            kind: ReceiptKind::Update,
+        };
         let receipts = vec![receipt; size.div_ceil(encode_value(&receipt).len())];
         Command { name, expected: None, new: Some(Value::Data(encode_value(&receipts).into())) }
     }

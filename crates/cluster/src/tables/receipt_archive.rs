@@ -1,10 +1,12 @@
 //! Keeps on disk, until they expire, the receipts that the register of their ref has evicted.
 //!
 //! A replica that stores a full register also archives its oldest receipt. The transaction that evicts that receipt
-//! has the votes of three replicas that have stored this register, so every majority has the receipt.
+//! has the votes of three replicas that have stored this register, so every majority has the receipt. The register of a
+//! batch of landings is always full, and the next batch evicts all of its receipts.
 
 use std::collections::BTreeMap;
 use std::io;
+use std::time::Duration;
 
 use refquorum_replication::{Record, Register};
 use refquorum_storage::StateBatch;
@@ -13,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::keys::{RECEIPT_ENTRY_PREFIX as ENTRY_PREFIX, RECEIPT_INDEX_PREFIX as INDEX_PREFIX};
-use super::registers::receipts::find_next_eviction;
+use super::registers::receipts::{ReceiptKind, list_next_evictions};
 use super::{DerivedTable, ReplicaView, Row, RowRange, RowSummary, Snapshots, Step};
 use crate::encoding::{decode_value, encode_value};
 use crate::retention::{Observation, RunningTime};
@@ -55,18 +57,23 @@ pub(crate) fn build_index_prefix(digest: RequestDigest) -> Vec<u8> {
 }
 
 impl ArchiveEntry {
-    /// Returns `None` unless `register` is a full register of receipts.
-    fn from_register(name: &RefName, register: &Register) -> Option<Self> {
-        let receipt = find_next_eviction(name, register.value.as_ref())?;
-        let register_hash = xxh3_128(name.as_str().as_bytes());
-        let position = ArchivePosition { register_hash, version: register.version };
-        Some(Self { position, receipt, observed_at: RunningTime::default() })
+    /// Returns nothing unless `register` is a full register of receipts.
+    fn iterate_entries(name: &RefName, register: &Register) -> impl Iterator<Item = Self> {
+        list_next_evictions(name, register.value.as_ref()).into_iter().map(|receipt| {
+            let register_hash = xxh3_128(name.as_str().as_bytes());
+            let position = ArchivePosition { register_hash, version: register.version };
+            Self { position, receipt, observed_at: RunningTime::default() }
+        })
     }
 
     /// The index key has the version, because a request can commit again after its receipt has expired.
     fn build_keys(&self) -> [Vec<u8>; 2] {
         let index_key = [&build_index_prefix(self.receipt.digest)[..], &self.position.version.to_be_bytes()];
-        [self.position.build_key(), index_key.concat()]
+        let mut entry_key = self.position.build_key();
+        if self.receipt.kind != ReceiptKind::Update {
+            entry_key.extend(encode_value(&self.receipt.digest));
+        }
+        [entry_key, index_key.concat()]
     }
 
     /// Schedules no collection for the expiry: the first collection after it removes the entry.
@@ -86,10 +93,10 @@ impl DerivedTable for ReceiptTable {
 
     fn record_step(&self, batch: &mut StateBatch, step: &Step<'_>) {
         for record in step.records {
-            if let Record::Register { name, new: Some(new), .. } = record
-                && let Some(entry) = ArchiveEntry::from_register(name, &new.register)
-            {
-                entry.add_to_batch(batch, step.context.get_running_time());
+            if let Record::Register { name, new: Some(new), .. } = record {
+                for entry in ArchiveEntry::iterate_entries(name, &new.register) {
+                    entry.add_to_batch(batch, step.context.get_running_time());
+                }
             }
         }
     }
@@ -98,6 +105,10 @@ impl DerivedTable for ReceiptTable {
         let ArchiveEntry { observed_at, .. } = decode_value(value)?;
         // Three replicas are only certain to have the entry once its receipt is evicted.
         Ok(RowSummary { observed_at, oid: None, had_majority: false })
+    }
+
+    fn find_row_retention(&self, (_, value): &Row) -> io::Result<Option<Duration>> {
+        Ok(Some(decode_value::<ArchiveEntry>(value)?.receipt.get_retention()))
     }
 
     fn put_row(
@@ -132,8 +143,8 @@ impl DerivedTable for ReceiptTable {
         let local = handle.get_registers();
         let positions = copies.iter().flat_map(|copy| &copy.registers).filter_map(|(name, register)| {
             let version = if is_incremental { local.get_version(name.as_str()) } else { 0 };
-            let entry =
-                (register.version > version).then(|| ArchiveEntry::from_register(name, register))??;
+            let entry = (register.version > version)
+                .then(|| ArchiveEntry::iterate_entries(name, register).next())??;
             Some((name, ArchivePosition { version, ..entry.position }))
         });
         positions
@@ -168,7 +179,14 @@ mod tests {
             // The version is the number of replicas that have observed the retention. All dates precede it.
             for version in [0, 2, 3] {
                 let (digest, time) = (RequestDigest::from_bytes(b""), now - 2 * RECEIPT_RETENTION);
-                let receipt = Receipt { digest, oid, tree: oid, time, max_parent_time: None };
+                let receipt = Receipt {
+                    digest,
+                    oid,
+                    tree: oid,
+                    time,
+                    max_parent_time: None,
+                    kind: ReceiptKind::Update,
+                };
                 let position = ArchivePosition { register_hash: 0, version };
                 let observed_at = build_start_time(
                     context,

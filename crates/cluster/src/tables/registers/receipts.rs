@@ -14,6 +14,7 @@ use crate::encoding::decode_value;
 pub(crate) const RECEIPT_PREFIX: &str = "refs/.receipts/";
 pub(crate) const MAX_RECEIPTS_PER_REF: usize = 32;
 pub(crate) const RECEIPT_RETENTION: Duration = Duration::from_hours(24);
+const UNKEYED_LANDING_RETENTION: Duration = Duration::from_mins(10);
 
 /// Identifies a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +32,18 @@ impl RequestDigest {
     }
 }
 
-/// Records that a request has moved a ref to the commit `oid`. For a ref transaction, `oid` and `tree` are null.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ReceiptKind {
+    /// A commit or a ref transaction with an idempotency key.
+    #[default]
+    Update,
+    /// A landing that only its target and its source identify.
+    Landing,
+    KeyedLanding,
+}
+
+/// Records that a request has moved a ref to the commit `oid`. For a ref transaction, `oid` and `tree` are null, and
+/// for a landing `tree` is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     pub digest: RequestDigest,
@@ -42,6 +54,8 @@ pub struct Receipt {
     /// Duplicates have one parent, so a request with a later parent is a duplicate of none of them.
     #[serde(with = "refquorum_types::added_field")]
     pub(crate) max_parent_time: Option<i64>,
+    #[serde(with = "refquorum_types::added_field")]
+    pub(crate) kind: ReceiptKind,
 }
 
 impl Receipt {
@@ -61,6 +75,10 @@ impl Receipt {
         parent_time <= self.get_max_parent_time() || parent_time > convert_to_unix_seconds(now)
     }
 
+    pub(crate) fn get_retention(&self) -> Duration {
+        if self.kind == ReceiptKind::Landing { UNKEYED_LANDING_RETENTION } else { RECEIPT_RETENTION }
+    }
+
     pub(crate) fn is_expired(&self, now: SystemTime) -> bool {
         self.time + RECEIPT_RETENTION <= now
     }
@@ -75,8 +93,12 @@ pub(crate) fn decode_receipts(value: Option<&Value>) -> Result<Vec<Receipt>> {
     Ok(value.and_then(Value::get_data).map(|data| decode_value(data)).transpose()?.unwrap_or_default())
 }
 
-/// Returns the oldest receipt, if `value` is that of a full register of receipts.
-pub(crate) fn find_next_eviction(name: &RefName, value: Option<&Value>) -> Option<Receipt> {
-    let receipts = name.as_str().starts_with(RECEIPT_PREFIX).then(|| decode_receipts(value).ok())??;
-    receipts.get(MAX_RECEIPTS_PER_REF - 1).copied()
+/// Returns the receipts that the next write of a register evicts: the oldest of a full one, or all of a batch of landings.
+pub(crate) fn list_next_evictions(name: &RefName, value: Option<&Value>) -> Vec<Receipt> {
+    let value = value.filter(|_| name.as_str().starts_with(RECEIPT_PREFIX));
+    let receipts = decode_receipts(value).unwrap_or_default();
+    match receipts.iter().any(|receipt| receipt.kind == ReceiptKind::Update) {
+        true => Vec::from_iter(receipts.get(MAX_RECEIPTS_PER_REF - 1).copied()),
+        false => receipts,
+    }
 }

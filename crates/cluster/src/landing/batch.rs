@@ -1,0 +1,223 @@
+//! Applies queued changes to the current tip of their branch, and commits them with one transaction.
+
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use refquorum_git::merge::{AncestorCache, BatchBuilder, MergeError};
+use refquorum_git::{PackData, Reservation, ShortagePolicy};
+use refquorum_types::ObjectId;
+
+use super::outcome::{Failure, LandingResult, Outcome, convert_error, is_rejection};
+use super::queue::QueuedChange;
+use crate::environment::BlockingPool;
+use crate::repository::landing_receipts::BranchState;
+use crate::tables::registers::receipts::ReceiptKind;
+use crate::{NodeContext, Receipt, RefError, RefUpdate, Repository, Result, Writer};
+
+/// What a replica keeps of a branch between its batches.
+pub(super) struct BranchCache {
+    ancestors: AncestorCache,
+    charged_size: usize,
+    reservation: Reservation,
+}
+
+impl BranchCache {
+    pub fn new(context: &NodeContext) -> Self {
+        let reservation = context.memory_budget.create_read_reservation(ShortagePolicy::Fail);
+        Self { ancestors: AncestorCache::default(), charged_size: 0, reservation }
+    }
+
+    /// Keeps `ancestors` if the memory budget allows it.
+    fn store_ancestors(&mut self, context: &NodeContext, ancestors: AncestorCache) {
+        let growth = ancestors.estimate_memory().saturating_sub(self.charged_size);
+        match self.reservation.charge_bytes(growth) {
+            Ok(()) => (self.ancestors, self.charged_size) = (ancestors, self.charged_size + growth),
+            Err(_) => *self = Self::new(context),
+        }
+    }
+}
+
+/// The outcomes of the first of some changes. They hold once `receipts` have committed.
+struct Batch {
+    outcomes: Vec<Outcome>,
+    receipts: Vec<Receipt>,
+    new_tip: ObjectId,
+    pack: Bytes,
+}
+
+/// Answers some of `changes`, and returns those that need another batch.
+pub(super) async fn land_batch(cache: &mut BranchCache, mut changes: Vec<QueuedChange>) -> Vec<QueuedChange> {
+    let outcome = match try_batch(cache, &mut changes).await {
+        Ok(Ok(outcomes)) => {
+            changes
+                .drain(..outcomes.len())
+                .zip(outcomes)
+                .for_each(|(change, outcome)| change.send_outcome(outcome));
+            return changes;
+        }
+        Ok(Err(RefError::Stale { .. })) => return changes,
+        Ok(Err(error)) => Ok(LandingResult::Rejected(error)),
+        Err(error) => convert_error(error),
+    };
+    match outcome {
+        // The next batch finds out whose token it is.
+        Err(Failure::RevokedToken | Failure::InvalidToken(_)) => {}
+        _ if is_rejection(&outcome) && changes.len() > 1 => {
+            changes.iter_mut().for_each(|change| change.is_isolated = true)
+        }
+        _ => changes.drain(..).for_each(|change| change.send_outcome(outcome.clone())),
+    }
+    changes
+}
+
+/// Rejects and removes the changes whose credentials have become invalid, and returns the final outcomes of the first
+/// of the others.
+async fn try_batch(
+    cache: &mut BranchCache,
+    changes: &mut Vec<QueuedChange>,
+) -> Result<Result<Vec<Outcome>, RefError>> {
+    let (repository, target) = (changes[0].repository.clone(), changes[0].request.target.clone());
+    let context = &repository.repositories.context;
+    for QueuedChange { writer, .. } in &mut *changes {
+        writer.credential = context.renew_credential(writer.credential);
+    }
+    // This read follows the arrival of each change, so an outcome that needs no transaction is final.
+    let branch = repository.read_branch_state(&target).await?;
+    for change in std::mem::take(changes) {
+        match context.confirm_credential(change.writer.credential).await {
+            Ok(()) => changes.push(change),
+            Err(error) => change.send_outcome(convert_error(error)),
+        }
+    }
+    let digests = changes.iter().map(|change| change.digest).collect();
+    let earlier_receipts = repository.find_landing_receipts(&branch, digests).await?;
+    let Some(tip) = branch.tip else {
+        let build_outcome = |receipt: Option<Receipt>| {
+            Ok(receipt.map_or(LandingResult::MissingTarget, |receipt| LandingResult::Unchanged(receipt.oid)))
+        };
+        return Ok(Ok(earlier_receipts.into_iter().map(build_outcome).collect()));
+    };
+    let tip_pin = repository.pin_objects(vec![tip]).await?;
+    if !tip_pin.is_complete() {
+        // The branch has been rewritten and collected since the read.
+        return Ok(Ok(Vec::new()));
+    }
+
+    let (mut ancestors, task_changes) = (std::mem::take(&mut cache.ancestors), std::mem::take(changes));
+    let reservation = context.memory_budget.create_reservation(ShortagePolicy::WaitOrFail);
+    reservation
+        .hold_while_small(repository.handle.admission.validation_threads.clone().acquire_owned().await);
+    let task_repository = repository.clone();
+    let run_build = move || {
+        let result = build_batch(
+            &task_repository,
+            &reservation,
+            &mut ancestors,
+            tip,
+            &task_changes,
+            &earlier_receipts,
+        );
+        (result, ancestors, task_changes)
+    };
+    let (result, ancestors, task_changes) =
+        context.run_in_pool(BlockingPool::NormalPriority, run_build).await;
+    *changes = task_changes;
+    cache.store_ancestors(context, ancestors);
+    commit_batch(&repository, &branch, changes, result?).await
+}
+
+/// Applies the first of `changes`, except for those that have one of `earlier_receipts`. Blocks.
+fn build_batch(
+    repository: &Repository,
+    reservation: &Reservation,
+    ancestors: &mut AncestorCache,
+    tip: ObjectId,
+    changes: &[QueuedChange],
+    earlier_receipts: &[Option<Receipt>],
+) -> Result<Batch> {
+    let context = &repository.repositories.context;
+    let time = context.estimate_cluster_time();
+    let unix_seconds = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+    let reader = repository.get_reader().with_reservation(reservation);
+    let mut builder = BatchBuilder::new(reader, ancestors, tip, unix_seconds)?;
+    let (mut outcomes, mut receipts) = (Vec::new(), Vec::<Receipt>::new());
+    for (change, earlier_receipt) in changes.iter().zip(earlier_receipts) {
+        let (request, digest, old_oid) = (&change.request, change.digest, builder.get_tip());
+        if let Some(receipt) =
+            earlier_receipt.iter().chain(&receipts).find(|receipt| receipt.digest == digest)
+        {
+            outcomes.push(Ok(LandingResult::Unchanged(receipt.oid)));
+            continue;
+        } else if request.old_oid.is_some_and(|expected| expected != old_oid) {
+            let error = RefError::Stale { expected: request.old_oid, actual: Some(old_oid) };
+            outcomes.push(Ok(LandingResult::Rejected(error)));
+            continue;
+        }
+        outcomes.push(match builder.add_change(&request.change, &change.source.unreplicated_oids) {
+            Ok(oid) if request.change.is_dry_run => Ok(LandingResult::Unchanged(oid)),
+            Ok(oid) => {
+                let kind = if request.key_digest.is_some() {
+                    ReceiptKind::KeyedLanding
+                } else {
+                    ReceiptKind::Landing
+                };
+                receipts.push(Receipt {
+                    digest,
+                    oid,
+                    tree: oid.kind().null(),
+                    time,
+                    max_parent_time: None,
+                    kind,
+                });
+                Ok(match oid == old_oid {
+                    true => LandingResult::Unchanged(oid),
+                    false => LandingResult::Landed { old_oid, new_oid: oid },
+                })
+            }
+            Err(MergeError::Conflict(paths)) => Ok(LandingResult::Conflict(paths)),
+            Err(MergeError::Other(error)) => convert_error(error.into()),
+        });
+        if builder.is_full() {
+            break;
+        }
+    }
+    let (new_tip, pack) = (builder.get_tip(), builder.build_pack()?);
+    // The validation of the pack may wait for memory, so it must not find that of the build still reserved.
+    let pack_reservation = context.memory_budget.create_reservation(ShortagePolicy::Exceed);
+    pack_reservation.charge_bytes(pack.len())?;
+    Ok(Batch { outcomes, receipts, new_tip, pack: pack_reservation.attach_bytes(pack) })
+}
+
+async fn commit_batch(
+    repository: &Repository,
+    branch: &BranchState,
+    changes: &[QueuedChange],
+    Batch { outcomes, receipts, new_tip, pack }: Batch,
+) -> Result<Result<Vec<Outcome>, RefError>> {
+    if receipts.is_empty() {
+        return Ok(Ok(outcomes));
+    }
+    let context = &repository.repositories.context;
+    let has_receipt = |change: &&QueuedChange| receipts.iter().any(|receipt| receipt.digest == change.digest);
+    let writers: Vec<_> =
+        changes[..outcomes.len()].iter().filter(has_receipt).map(|change| &change.writer).collect();
+    let update =
+        RefUpdate { name: changes[0].request.target.clone(), old_oid: branch.tip, new_oid: Some(new_tip) };
+    let (writer, commands) = (
+        Writer::combine_writers(context, &writers),
+        repository.build_landing_commands(branch, &receipts).await?,
+    );
+    let results = repository
+        .update_refs_and_registers(&writer, &[update], commands, None, true, Some(PackData::Memory(pack)))
+        .await?;
+    if let Some(error) =
+        results.into_iter().filter_map(Result::err).min_by_key(|error| *error == RefError::AtomicFailure)
+    {
+        return Ok(Err(error));
+    }
+    let landed_count =
+        outcomes.iter().filter(|outcome| matches!(outcome, Ok(LandingResult::Landed { .. }))).count();
+    context.counters.landed_changes.inc_by(landed_count as u64);
+    context.counters.landed_batches.inc();
+    Ok(Ok(outcomes))
+}

@@ -1,0 +1,63 @@
+//! The receipts of the changes that have landed on a branch.
+//!
+//! The branch has a second register of [receipts](super::receipts), with those of its latest batch. Each batch compares
+//! and swaps it, and thus evicts all of them into the [archive](crate::tables::receipt_archive).
+
+use refquorum_replication::{Command, Selector, Value};
+use refquorum_types::{ObjectId, RefName};
+
+use super::receipts::build_register_prefix;
+use crate::encoding::encode_value;
+use crate::tables::registers::receipts::decode_receipts;
+use crate::{Receipt, Repository, RequestDigest, Result};
+
+/// A branch and its register of receipts, in one snapshot.
+pub(crate) struct BranchState {
+    pub tip: Option<ObjectId>,
+    register_name: RefName,
+    register_value: Option<Value>,
+}
+
+impl Repository {
+    pub(crate) async fn read_branch_state(&self, branch: &RefName) -> Result<BranchState> {
+        let register_name = RefName::from_trusted(&(build_register_prefix(branch.as_str()) + ":landings"));
+        let selectors = [branch.clone(), register_name.clone()].map(Selector::Name);
+        let snapshot = self.read_for_write(selectors.into(), self.get_read_options()).await?;
+        let register_value = snapshot.0.get_value(register_name.as_str()).cloned();
+        Ok(BranchState {
+            tip: snapshot.get_ref(branch.as_str()).map(|target| target.oid),
+            register_name,
+            register_value,
+        })
+    }
+
+    /// Finds the receipt of each of `digests` that has landed up to `branch`.
+    pub(crate) async fn find_landing_receipts(
+        &self,
+        branch: &BranchState,
+        digests: Vec<RequestDigest>,
+    ) -> Result<Vec<Option<Receipt>>> {
+        // The register expires only after all receipts of the branch.
+        if branch.register_value.is_none() {
+            return Ok(vec![None; digests.len()]);
+        }
+        let mut receipts = decode_receipts(branch.register_value.as_ref())?;
+        receipts.extend(self.find_archived_receipts(digests.clone()).await?);
+        Ok(digests
+            .iter()
+            .map(|digest| receipts.iter().find(|receipt| receipt.digest == *digest).copied())
+            .collect())
+    }
+
+    /// Returns the commands that store the `receipts` of a batch, unless another one has followed `branch`.
+    pub(crate) async fn build_landing_commands(
+        &self,
+        branch: &BranchState,
+        receipts: &[Receipt],
+    ) -> Result<Vec<Command>> {
+        let (name, expected) = (branch.register_name.clone(), branch.register_value.clone());
+        let mut commands = self.sweep_receipts(&self.handle.get_registers(), &name).await?;
+        commands.push(Command { name, expected, new: Some(Value::Data(encode_value(&receipts).into())) });
+        Ok(commands)
+    }
+}

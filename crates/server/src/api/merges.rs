@@ -1,0 +1,133 @@
+//! Lands a stored commit on a branch.
+
+use http::StatusCode;
+use refquorum_cluster::{LandingRequest, LandingResult, Repository, RequestDigest};
+use refquorum_git::merge::{Change, LandingMethod};
+use refquorum_types::{ObjectId, RefName};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{parse_oid_field, parse_ref_name};
+use crate::call::Call;
+use crate::error::{Error, Result};
+use crate::idempotency::check_key;
+use crate::response::{Response, build_json_response};
+use crate::token::redact_tokens;
+
+const MAX_MESSAGE_LENGTH: usize = 64 << 10;
+/// A line of a push's report has at most 64 KiB.
+const MAX_DESCRIPTION_LENGTH: usize = 4096;
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct MergeRequest {
+    /// The full name of the branch.
+    target: String,
+    source_oid: String,
+    /// `rebase`, which is the default, `squash` or `merge`.
+    method: Option<String>,
+    /// For a squash, the default is the message of the source. For a merge, it names the source. A rebase takes none.
+    message: Option<String>,
+    /// The request fails with `stale_ref` unless this is the tip.
+    old_oid: Option<String>,
+    /// Computes the result, and stores nothing.
+    dry_run: Option<bool>,
+    /// 1 to 128 visible ASCII characters. Without a key, all requests with this target and source are repetitions.
+    idempotency_key: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct LandedChange {
+    /// The tip of the branch directly after the change.
+    oid: String,
+}
+
+/// Checks the parameters that a push and the API share.
+pub(crate) fn build_change(
+    source: ObjectId,
+    method: Option<&str>,
+    message: Option<String>,
+) -> Result<Change> {
+    let method = match method.map(|method| method.trim().to_ascii_lowercase()).as_deref() {
+        None | Some("rebase") => LandingMethod::Rebase,
+        Some("squash") => LandingMethod::Squash,
+        Some("merge") => LandingMethod::Merge,
+        Some(_) => {
+            let method: String = redact_tokens(method.unwrap_or_default()).chars().take(100).collect();
+            return Err(Error::from_invalid(format_args!(
+                "method={method:?}, expected rebase, squash or merge"
+            )));
+        }
+    };
+    match &message {
+        Some(_) if method == LandingMethod::Rebase => Err(Error::from_invalid(
+            "message: a rebase keeps the messages of its commits; use method=squash or method=merge",
+        )),
+        Some(text) if text.trim().is_empty() || text.len() > MAX_MESSAGE_LENGTH || text.contains('\0') => {
+            Err(Error::from_invalid(format_args!(
+                "message: expected 1 to {MAX_MESSAGE_LENGTH} bytes of text without a NUL byte"
+            )))
+        }
+        _ => Ok(Change { source, method, message, is_dry_run: false }),
+    }
+}
+
+/// Returns the tip before the change if the request has moved it, and the tip after the change.
+pub(crate) fn convert_result(
+    target: &RefName,
+    result: LandingResult,
+) -> Result<(Option<ObjectId>, ObjectId)> {
+    Err(match result {
+        LandingResult::Landed { old_oid, new_oid } => return Ok((Some(old_oid), new_oid)),
+        LandingResult::Unchanged(oid) => return Ok((None, oid)),
+        LandingResult::Conflict(paths) => {
+            let paths: Vec<_> = paths.iter().map(|path| String::from_utf8_lossy(path).into_owned()).collect();
+            let quoted_paths: Vec<_> = paths.iter().map(|path| format!("{path:?}")).collect();
+            let mut message = format!("merge conflict with {target} in {}", quoted_paths.join(", "));
+            message.truncate(message.floor_char_boundary(MAX_DESCRIPTION_LENGTH));
+            Error::MergeConflict { message, paths }
+        }
+        LandingResult::MissingTarget => {
+            Error::from_not_found("ref_not_found", format_args!("ref {target} not found"))
+        }
+        LandingResult::LimitExceeded(message) => {
+            Error::new(StatusCode::UNPROCESSABLE_ENTITY, "limit_exceeded", message)
+        }
+        LandingResult::Rejected(error) => Error::from_ref_error(target, &error),
+    })
+}
+
+/// Land a commit on a branch by a rebase, a squash or a merge. Needs a `land` or `write` pattern for the branch.
+#[utoipa::path(post, path = "/repos/{owner}/{name}/merges", request_body = MergeRequest, responses(
+    (status = 201, description = "Durable on a majority", body = LandedChange),
+    (status = 200, description = "A repetition, a dry run, or a change of which the branch had all", body = LandedChange),
+))]
+pub(crate) async fn create_merge(call: &Call<'_>, repository: &Repository) -> Result<Response> {
+    let mut request: MergeRequest = call.parse_json().await?;
+    let target = parse_ref_name(&request.target).ok().filter(|name| name.as_str().starts_with("refs/heads/"));
+    let target = target.ok_or_else(|| {
+        let value: String = redact_tokens(&request.target).chars().take(200).collect();
+        Error::from_invalid(format_args!("target={value:?}, expected a valid name under refs/heads/"))
+    })?;
+    call.claims.check_land(&target)?;
+    let is_dry_run = request.dry_run.take().unwrap_or(false);
+    let mut key_digest = call.compute_write_digest(repository).await?;
+    if let Some(key) = &request.idempotency_key {
+        check_key("idempotency_key", key.as_bytes())?;
+        // Duplicates by the header are also duplicates by the field.
+        key_digest = Some(RequestDigest::from_bytes(
+            &serde_json::to_vec(&request).expect("a request has only string keys"),
+        ));
+    }
+    let parse_field = |field, value| parse_oid_field(repository.get_object_format(), field, value);
+    let source = parse_field("source_oid", Some(&request.source_oid))?.expect("the value is present");
+    let old_oid = parse_field("old_oid", request.old_oid.as_deref())?;
+    let change = Change { is_dry_run, ..build_change(source, request.method.as_deref(), request.message)? };
+    repository.check_current()?;
+    let request = LandingRequest { target: target.clone(), change, old_oid, key_digest };
+    let result =
+        call.server.cluster.landings.land_change(repository, call.build_writer(), request, None).await?;
+    let (old_oid, oid) = convert_result(&target, result)?;
+    let status = if old_oid.is_some() { StatusCode::CREATED } else { StatusCode::OK };
+    Ok(build_json_response(status, &LandedChange { oid: oid.to_string() }))
+}
