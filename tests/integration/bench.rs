@@ -179,3 +179,13 @@ fn api_routes_answer_correctly_and_every_waiter_is_notified() {
     assert!(count_requests("push beside 300 refs", "whole_push") >= NODES.len() as u64);
     assert_answered(&report, &["whole_push"]);
 }
+
+#[test]
+fn landing_runs_beside_the_standard_load() {
+    let report = run_bench(
+        &TestCluster::start_private(&["--set=group_count=8"]),
+        "land --beside-load --branches 20 --files 1 --read-rate 200 --push-rate 20 --warm-up 0s --duration 2s \
+         --agents 10 --landing-rate 50 --timeout 60s",
+    );
+    assert_answered(&report, &["landing", "whole_push"]);
+}

@@ -41,6 +41,7 @@ mod history_purges;
 mod idempotency;
 mod invalid_push;
 mod keep_alive;
+mod landing;
 mod large_transactions;
 mod limits;
 mod load_balancing;

@@ -11,6 +11,7 @@ use rules::{Layers, list_violations};
 const CLUSTER_LAYERS: Layers = &[
     &["node"],
     &["migration"],
+    &["landing"],
     &["recovery"],
     &["seat_copy"],
     &["membership"],

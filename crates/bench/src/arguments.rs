@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use clap::{Args, Subcommand};
 
-use crate::scenario::{api, churn, cleanup, fetch, fleet, isolation, main_job, race};
+use crate::scenario::{api, churn, cleanup, fetch, fleet, isolation, landing, main_job, race};
 use crate::target::TargetOptions;
 
 /// Older values must stay in a ref's history for as long as a request can be in flight.
@@ -30,6 +30,8 @@ pub enum Scenario {
     Main(main_job::MainOptions),
     /// Agents race to update main, beside the standard load
     Race(race::RaceOptions),
+    /// Agents land changes on main through refs/land/main
+    Land(landing::LandingOptions),
     /// Collect garbage with retention 0 while pushes are mid-flight, beside the standard load
     Cleanup(cleanup::CleanupOptions),
     /// Create and delete many branches

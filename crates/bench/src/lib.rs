@@ -52,6 +52,7 @@ pub fn run_bench(arguments: BenchArguments) -> anyhow::Result<ExitCode> {
     let result = match scenario.unwrap_or(Scenario::Main(main)) {
         Scenario::Main(options) => scenario::main_job::run_scenario(&run, &options),
         Scenario::Race(options) => scenario::race::run_scenario(&run, &options),
+        Scenario::Land(options) => scenario::landing::run_scenario(&run, &options),
         Scenario::Cleanup(options) => scenario::cleanup::run_scenario(&run, &options),
         Scenario::Churn(options) => scenario::churn::run_scenario(&run, &options),
         Scenario::Fetch(options) => scenario::fetch::run_scenario(&run, &options),

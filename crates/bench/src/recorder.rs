@@ -29,6 +29,8 @@ pub enum Operation {
     GitPushToNoOpServer,
     RaceWinner,
     RaceLoser,
+    /// A whole push to `refs/land/BRANCH`.
+    Landing,
     ResumedPush,
     RefTransaction,
     GarbageCollection,

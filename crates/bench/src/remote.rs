@@ -208,12 +208,16 @@ impl<'a> Remote<'a> {
 
     /// Issues a token that writes only the refs that match `pattern`.
     pub async fn create_token(&self, pattern: &str) -> Result<String, Failure> {
+        self.issue_token(json!({"write": [pattern]})).await
+    }
+
+    /// `body` has the rights of the token.
+    pub async fn issue_token(&self, mut body: Value) -> Result<String, Failure> {
         #[derive(Deserialize)]
         struct TokenBody {
             token: String,
         }
-        let body =
-            json!({"repository": self.repository.name, "write": [pattern], "ttl_seconds": TOKEN_TTL_SECONDS});
+        (body["repository"], body["ttl_seconds"]) = (json!(self.repository.name), json!(TOKEN_TTL_SECONDS));
         self.post_json::<TokenBody>(["/api/v1/tokens", "", "", ""], &body, 201).await.map(|body| body.token)
     }
 

@@ -69,6 +69,13 @@ pub fn read_final_state(workload: &Workload<'_>, directory: &Path) {
             });
         }
     });
+    // An unknown landing may take effect at any time, so no read of the branch follows its logs.
+    thread::scope(|scope| {
+        for node in &nodes {
+            let remote = workload.create_remote(&agent, node, &workload.landing_repository);
+            scope.spawn(move || report_error(wait_for_answer(remote, || remote.read_log(MAIN_BRANCH))));
+        }
+    });
     // A restored value is reachable again, so each is restored through only one node.
     for ((name, oids), node) in workload.retained_values.lock().iter().zip(nodes.iter().cycle()) {
         let remote = workload.create_remote(&agent, node, &workload.history_repository);

@@ -86,6 +86,12 @@ pub enum Request {
         key: String,
         request: Box<Request>,
     },
+    /// One of several equal attempts.
+    LandChange(Change),
+    /// Reads the first-parent history of a branch on which changes land.
+    ReadLog {
+        ref_name: String,
+    },
     /// Fetches the closure of `oid`, which was a value of `ref_name`.
     Fetch {
         ref_name: String,
@@ -141,6 +147,29 @@ pub struct Update {
     pub new_oid: Option<String>,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    pub ref_name: String,
+    pub source_oid: String,
+    pub key: Option<String>,
+    pub method: String,
+    /// Unique. It is the message of the source, and of the commit that lands.
+    pub message: String,
+    /// The file that the change adds.
+    pub path: Option<String>,
+    pub pack_size: usize,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEntry {
+    pub oid: String,
+    pub message: String,
+    /// The files that the first parent lacks.
+    pub added_paths: Vec<String>,
+    /// Whether the commit has every file of its first parent, with the same content.
+    pub keeps_files: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Response {
     /// An acknowledged write, or a fetch whose pack holds the whole closure.
@@ -154,6 +183,10 @@ pub enum Response {
         oid: String,
         is_new: bool,
     },
+    /// The tip of the branch after a change.
+    Landed(String),
+    /// Oldest first.
+    Log(Vec<LogEntry>),
     Rejected(Rejection, String),
     Refused(String),
     /// The connection could not be opened.
@@ -168,6 +201,7 @@ pub enum Response {
 pub enum Rejection {
     Stale,
     NameConflict,
+    MergeConflict,
     MissingObject,
     RepositoryNotFound,
     RepositoryExists,
@@ -229,6 +263,7 @@ impl Request {
                 | Self::WatchRef { .. }
                 | Self::Fetch { .. }
                 | Self::ReadHistory { .. }
+                | Self::ReadLog { .. }
                 | Self::DescribeRepository
                 | Self::ListRepository
         )
@@ -239,7 +274,13 @@ impl Response {
     pub fn is_success(&self) -> bool {
         matches!(
             self,
-            Self::Success | Self::Refs(_) | Self::Values(_) | Self::DefaultBranch(_) | Self::Commit { .. }
+            Self::Success
+                | Self::Refs(_)
+                | Self::Values(_)
+                | Self::DefaultBranch(_)
+                | Self::Commit { .. }
+                | Self::Landed(_)
+                | Self::Log(_)
         )
     }
 

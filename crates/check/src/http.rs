@@ -87,6 +87,7 @@ pub fn classify_rejection(message: String) -> Response {
         ("HTTP 403", Rejection::Forbidden),
         ("stale", Rejection::Stale),
         ("already exists", Rejection::RepositoryExists),
+        ("merge conflict", Rejection::MergeConflict),
         ("conflict", Rejection::NameConflict),
         ("missing object", Rejection::MissingObject),
         ("not our ref", Rejection::MissingObject),

@@ -13,6 +13,7 @@ mod final_state;
 mod git;
 pub mod history;
 mod http;
+pub mod landing;
 mod report;
 mod workload;
 

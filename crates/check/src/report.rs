@@ -15,6 +15,8 @@ fn get_column_index(response: &Response) -> usize {
         | Response::Refs(_)
         | Response::Values(_)
         | Response::DefaultBranch(_)
+        | Response::Landed(_)
+        | Response::Log(_)
         | Response::Commit { .. } => 0,
         Response::Rejected(..) => 1,
         Response::Refused(_) => 2,

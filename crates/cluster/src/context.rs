@@ -45,6 +45,8 @@ pub(crate) struct Counters {
     pub failed_fetches: Counter,
     pub validated_packs: Counter,
     pub collections: Counter,
+    pub landed_changes: Counter,
+    pub landed_batches: Counter,
     pub copied_repositories: Counter,
     pub copied_bytes: Counter,
     pub repaired_objects: Counter,

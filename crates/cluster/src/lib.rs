@@ -19,6 +19,7 @@ mod encoding;
 pub mod environment;
 mod error;
 mod job;
+mod landing;
 mod maintenance;
 mod membership;
 mod migration;
@@ -47,6 +48,7 @@ pub use divergence::{
 };
 pub use environment::BackgroundRuntime;
 pub use error::{Error, Result, StartError};
+pub use landing::{LandingRequest, LandingResult, Landings};
 pub use membership::{
     ClusterStatus, DedicatedGroup, Initialization, MembershipDriver, NodeCommand, NodeReport, NodeStatus,
     initialize_node, request_founding,

@@ -21,6 +21,7 @@ use refquorum_types::{NodeId, ObjectFormat, ObjectId, RefName, RepositoryName};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::landing::{land_change, read_branch_log};
 use crate::random::choose_item;
 
 /// Only damaged files excuse such an error.
@@ -59,7 +60,7 @@ async fn decode_body<T: DeserializeOwned>(body: Body) -> T {
     decode_value(&body.collect().await.expect("the body is in memory").to_bytes()).expect("the body is valid")
 }
 
-fn parse_oid(text: &String) -> ObjectId {
+pub fn parse_oid(text: &String) -> ObjectId {
     ObjectId::from_hex(text.as_ref()).expect("the workload sends valid oids")
 }
 
@@ -118,6 +119,9 @@ async fn forward_call(cluster: &Cluster, call: &Call, origin: Origin, nodes: &[N
     for index in 0..nodes.len() {
         let mut request = http::Request::new(create_full_body(encode_value(call)));
         origin.proxied_write.into_iter().for_each(|write| _ = request.extensions_mut().insert(write));
+        if matches!(call.request, Request::LandChange(_)) {
+            request.extensions_mut().insert(refquorum_cluster::UndeclaredWrite);
+        }
         let is_write = !call.request.is_read();
         last_error =
             match cluster.proxy.forward_request(&nodes[index..], request, origin.hop_count, is_write).await {
@@ -173,6 +177,12 @@ async fn execute_call(cluster: &Cluster, call: &Call, origin: Origin) -> Result<
             let writer = Writer::new(credential, origin.proxied_write);
             return update_refs(cluster, open_repository().await?, &writer, call, &transaction.updates).await;
         }
+        Request::LandChange(change) => {
+            let mut repository = open_repository().await?;
+            let pack = receive_pack(cluster, &mut repository, call).await?;
+            return land_change(cluster, &repository, change, pack).await;
+        }
+        Request::ReadLog { ref_name } => return read_branch_log(&open_repository().await?, ref_name).await,
         Request::Fetch { oid, .. } => return read_closure(open_repository().await?, parse_oid(oid)).await,
         Request::ReadHistory { ref_name } => {
             return read_history(open_repository().await?, RefName::from_trusted(ref_name)).await;
@@ -202,15 +212,13 @@ async fn read_refs(repository: Repository, patterns: &[String]) -> Result<Refs> 
     Ok(refs.filter(|(name, _)| matches_pattern(patterns, name)).collect())
 }
 
-async fn update_refs(
+async fn receive_pack(
     cluster: &Cluster,
-    mut repository: Repository,
-    writer: &Writer,
+    repository: &mut Repository,
     call: &Call,
-    updates: &[Update],
-) -> Result<Response> {
+) -> Result<Option<PackData>> {
     repository.check_current()?;
-    let pack = match &call.pack {
+    Ok(match &call.pack {
         Some(pack) if call.is_spooled => {
             repository.confirm_all_refs().await?;
             let mut file = cluster.context.create_spool_file()?;
@@ -218,7 +226,17 @@ async fn update_refs(
             Some(PackData::File(file))
         }
         pack => pack.clone().map(PackData::Memory),
-    };
+    })
+}
+
+async fn update_refs(
+    cluster: &Cluster,
+    mut repository: Repository,
+    writer: &Writer,
+    call: &Call,
+    updates: &[Update],
+) -> Result<Response> {
+    let pack = receive_pack(cluster, &mut repository, call).await?;
     let parse_update = |Update { name, old_oid, new_oid }: &Update| RefUpdate {
         name: RefName::from_trusted(name),
         old_oid: old_oid.as_ref().map(parse_oid),

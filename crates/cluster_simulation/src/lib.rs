@@ -11,6 +11,7 @@ mod episodes;
 mod executor;
 mod faults;
 mod frontend;
+mod landing;
 mod machine;
 mod mutations;
 mod network;
@@ -27,6 +28,7 @@ mod statistics;
 mod token_check;
 mod workload;
 
+pub use landing::FIRST_LANDING_SEED;
 pub use mutations::MUTATIONS;
 pub use schedule::{FIRST_CLOCK_SEED, run_schedule};
 pub use statistics::Statistics;

@@ -1,4 +1,4 @@
-//! Faults around the replication protocol that the simulation must detect. Release 0.1.0 had each of them.
+//! Faults around the replication protocol that the simulation must detect. Release 0.1.0 had those before the landings.
 
 use refquorum_simulation::mutation::Expectation::{Stuck, Unsafe};
 use refquorum_simulation::mutation::Mutation;
@@ -77,6 +77,24 @@ pub const MUTATIONS: &[Mutation] = &[
             "cluster/repository/history/listing",
             "own_page.is_contiguous(request.end_version, horizon)",
             "!own_page.entries.is_empty()",
+        ]],
+    },
+    Mutation {
+        name: "landing-ignores-archived-receipts",
+        expectation: Unsafe,
+        substitutions: &[[
+            "cluster/repository/landing_receipts",
+            "self.find_archived_receipts(digests.clone()).await?",
+            "self.find_archived_receipts(Vec::new()).await?",
+        ]],
+    },
+    Mutation {
+        name: "landing-is-refused-after-an-unknown-attempt",
+        expectation: Unsafe,
+        substitutions: &[[
+            "cluster/landing/mod",
+            "unknown_reason = Some(reason.clone())",
+            "outcome = Err(Failure::Unavailable(reason.clone()))",
         ]],
     },
 ];

@@ -42,7 +42,9 @@ const COLLECTION_DELAY: Duration = Duration::from_secs(15);
 /// Runs the schedule of `seed`. With `is_traced`, it prints every event and the nodes' logs, as `RUST_LOG` selects.
 pub fn run_schedule(seed: u64, is_traced: bool) -> Result<Statistics, Violation> {
     let has_clock_faults = seed >= FIRST_CLOCK_SEED && seed.is_multiple_of(2);
-    let create_scenario = move || Scenario { has_clock_faults, ..Scenario::generate_scenario() };
+    let landing_client_count = crate::landing::count_landing_clients(seed);
+    let create_scenario =
+        move || Scenario { has_clock_faults, landing_client_count, ..Scenario::generate_scenario() };
     run_simulation(seed, is_traced, create_scenario, async |simulation| simulation.run_steps().await)
 }
 
@@ -97,6 +99,9 @@ impl Simulation {
         self.create_cluster();
         self.settle_cluster().await?;
         self.create_images();
+        for _ in 0..self.scenario.landing_client_count {
+            spawn_task(CONTROL_PROCESS, self.clone().run_landing_client());
+        }
         if self.scenario.has_clock_faults {
             spawn_task(CONTROL_PROCESS, self.clone().run_clock_faults());
             spawn_task(CONTROL_PROCESS, self.clone().run_retention_client());
@@ -113,6 +118,7 @@ impl Simulation {
             sleep(COLLECTION_DELAY).await;
             self.check_retained_items().await;
         }
+        self.read_final_logs().await?;
         self.read_final_state().await
     }
 

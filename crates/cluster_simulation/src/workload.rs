@@ -38,6 +38,8 @@ pub struct Workload {
     known_oids: RefCell<BTreeMap<RefKey, String>>,
     /// Those of the current period.
     pub acknowledged_oids: RefCell<BTreeMap<RefKey, Vec<String>>>,
+    /// The latest repository for landings whose creation is acknowledged.
+    pub landing_repository: RefCell<String>,
     catalog_unknown_count: Cell<usize>,
     creation_count: Cell<usize>,
 }

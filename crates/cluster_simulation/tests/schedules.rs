@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use refquorum_cluster_simulation::{FIRST_CLOCK_SEED, MUTATIONS, Statistics, run_schedule};
+use refquorum_cluster_simulation::{
+    FIRST_CLOCK_SEED, FIRST_LANDING_SEED, MUTATIONS, Statistics, run_schedule,
+};
 use refquorum_simulation::mutation::check_substitutions;
 
 fn run_seed(seed: u64) -> Statistics {
@@ -65,6 +67,22 @@ fn satisfies_the_guarantees_with_clock_faults() {
     for event in events {
         assert!(total.counts.contains_key(event), "no schedule has the event {event:?}: {total:?}");
     }
+}
+
+#[test]
+fn satisfies_the_guarantees_with_landings() {
+    let mut total = Statistics::default();
+    (FIRST_LANDING_SEED..).step_by(3).take(10).for_each(|seed| total += run_seed(seed));
+    for event in [
+        "LandChange Landed",
+        "LandChange Rejected",
+        "LandChange Refused",
+        "LandChange Unknown",
+        "ReadLog Log",
+    ] {
+        assert!(total.counts.contains_key(event), "no schedule has the event {event:?}: {total:?}");
+    }
+    assert_eq!(run_seed(FIRST_LANDING_SEED), run_seed(FIRST_LANDING_SEED));
 }
 
 #[test]

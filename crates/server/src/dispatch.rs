@@ -12,6 +12,7 @@ use refquorum_git::upload_pack::ProtocolVersion;
 use refquorum_transport::Body;
 use refquorum_types::RepositoryName;
 
+use crate::api::merges::create_merge;
 use crate::api::{audit, cluster, commits, contents, divergences, openapi, refs, repositories, tokens};
 use crate::body::RequestBody;
 use crate::call::{
@@ -351,6 +352,7 @@ async fn serve_repository_route(
         RepositoryRoute::ReadTree { path } => Box::pin(contents::read_tree(call, repository, path)).await,
         RepositoryRoute::ReadFile { path } => Box::pin(contents::read_file(call, repository, path)).await,
         RepositoryRoute::CreateCommit => Box::pin(commits::create_commit(call, repository)).await,
+        RepositoryRoute::CreateMerge => Box::pin(create_merge(call, repository)).await,
     };
     confirm_answer(repository, result).await
 }

@@ -35,6 +35,8 @@ pub(crate) enum Error {
     Cluster(#[from] ClusterError),
     #[error("{message}")]
     Status { status: StatusCode, code: &'static str, message: String },
+    #[error("{message}")]
+    MergeConflict { message: String, paths: Vec<String> },
 }
 
 impl From<GitError> for Error {
@@ -103,6 +105,7 @@ impl Error {
     pub fn classify_error(&self) -> (StatusCode, &'static str) {
         let error = match self {
             Self::Status { status, code, .. } => return (*status, code),
+            Self::MergeConflict { .. } => return (StatusCode::CONFLICT, "merge_conflict"),
             Self::Cluster(error) => error,
         };
         match error {

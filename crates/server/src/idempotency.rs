@@ -41,7 +41,7 @@ impl Route<'_> {
         use {AdminRoute::*, RepositoryRoute::*};
         matches!(
             self,
-            Self::Repository(_, UpdateRefs | CreateCommit)
+            Self::Repository(_, UpdateRefs | CreateCommit | CreateMerge)
                 | Self::Admin(
                     CreateRepository(_)
                         | UpdateRepository(_)
@@ -53,7 +53,7 @@ impl Route<'_> {
     }
 }
 
-/// Returns whether the body of a commit has the field `idempotency_key`, or `None` if it cannot be read or parsed.
+/// Returns whether the body of a commit or a merge has the field `idempotency_key`, or `None` if it cannot be read or parsed.
 async fn has_key_field(server: &Server, head: &Parts, body: &mut RequestBody) -> Option<bool> {
     #[derive(Deserialize)]
     struct KeyField {
@@ -81,8 +81,10 @@ pub(crate) async fn convert_refusal(
     refusal: Response,
 ) -> Response {
     let has_key = (route.accepts_idempotency_key() && head.headers.contains_key(IDEMPOTENCY_KEY_HEADER))
-        || (matches!(route, Route::Repository(_, RepositoryRoute::CreateCommit))
-            && has_key_field(server, head, body).await == Some(true));
+        || (matches!(
+            route,
+            Route::Repository(_, RepositoryRoute::CreateCommit | RepositoryRoute::CreateMerge)
+        ) && has_key_field(server, head, body).await == Some(true));
     if !has_key {
         return refusal;
     }

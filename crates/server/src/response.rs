@@ -27,6 +27,9 @@ struct ErrorDetail {
     /// A stable identifier, such as `stale_ref`.
     code: &'static str,
     message: String,
+    /// Only for `merge_conflict`: the first 100 paths. Bytes that are not UTF-8 are replaced.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    paths: Option<Vec<String>>,
 }
 
 pub(crate) fn build_response(status: StatusCode, content_type: HeaderValue, body: Body) -> Response {
@@ -61,10 +64,11 @@ pub(crate) fn build_json_response(status: StatusCode, value: &impl Serialize) ->
 /// Git shows its user an error body only if it is plain text.
 pub(crate) fn build_error_response(error: &Error, is_json: bool) -> Response {
     let (status, code) = error.classify_error();
+    let paths = if let Error::MergeConflict { paths, .. } = error { Some(paths.clone()) } else { None };
     let mut response = match is_json {
         true => build_json_response(
             status,
-            &ErrorResponse { error: ErrorDetail { code, message: error.to_string() } },
+            &ErrorResponse { error: ErrorDetail { code, message: error.to_string(), paths } },
         ),
         false => build_response(status, TEXT_TYPE, create_full_body(format!("{error}\n"))),
     };

@@ -78,7 +78,9 @@ pub(crate) async fn forward_route(call: &Call<'_>, nodes: &[NodeId], route: Rout
         let mut request = Request::new(create_full_body(call.body.clone()));
         if is_ref_read(call, route) {
             request.extensions_mut().insert(ShortRequest);
-        } else if matches!(route, Route::Admin(_)) && route.is_write() {
+        } else if matches!(route, Route::Admin(_) | Route::Repository(_, RepositoryRoute::CreateMerge))
+            && route.is_write()
+        {
             request.extensions_mut().insert(UndeclaredWrite);
         }
         Ok(request)

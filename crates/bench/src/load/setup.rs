@@ -40,6 +40,8 @@ pub struct WorkloadPlan<'a> {
     pub shard: Shard,
     /// Refs that do not exist yet and that the caller writes.
     pub extra_ref_names: Vec<String>,
+    /// Likewise, but any value of them is accepted.
+    pub unchecked_ref_names: Vec<String>,
     pub git_client_count: usize,
 }
 
@@ -50,6 +52,7 @@ impl<'a> WorkloadPlan<'a> {
             is_unscoped: false,
             shard: Shard::WHOLE,
             extra_ref_names: Vec::new(),
+            unchecked_ref_names: Vec::new(),
             git_client_count: 0,
         }
     }
@@ -91,6 +94,7 @@ impl<'a> Workload<'a> {
                 .map(|number| describe_ref(format_client_ref(number), number, None)),
         );
         refs.extend(plan.extra_ref_names.into_iter().map(|name| TrackedRef::new(name, None)));
+        refs.extend(plan.unchecked_ref_names.into_iter().map(|name| TrackedRef { name, history: None }));
         let table = RefTable::new(refs);
         let create_agent =
             |number| Branch::new(table.get_index(&format_agent_ref(number)), COMMITS_PER_AGENT);

@@ -1,5 +1,6 @@
 //! Generates a source tree, its history, and the thin packs of new commits.
 
+mod addition;
 mod cache;
 mod large;
 

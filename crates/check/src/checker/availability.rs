@@ -50,6 +50,7 @@ fn find_refusal_violation(fault: &Fault, operation: &Operation) -> Option<(Guara
         // The duration includes the client's own work.
         _ if operation.is_git_command() => false,
         Request::UpdateRefs(transaction) => transaction.pack_size <= MAX_TIMED_PACK_SIZE,
+        Request::LandChange(change) => change.pack_size <= MAX_TIMED_PACK_SIZE,
         Request::WatchRef { .. } => false,
         _ => true,
     };

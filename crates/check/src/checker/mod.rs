@@ -4,6 +4,7 @@ mod atomicity;
 mod availability;
 mod catalog;
 mod idempotency;
+mod landing;
 mod ref_history;
 mod refs;
 mod repository;
@@ -36,6 +37,7 @@ pub enum Guarantee {
     NameConflicts,
     Catalog,
     Idempotency,
+    Landing,
     LongPoll,
     Convergence,
     Recovery,
@@ -78,6 +80,7 @@ fn find_forbidden_response(operation: &Operation, retention: Time) -> Option<Gua
     match (&operation.request, &operation.response) {
         (_, Response::Invalid(_)) if operation.is_git_command() => Some(Guarantee::StockGit),
         (Request::Fetch { .. }, Response::Invalid(_)) => Some(Guarantee::Closure),
+        (Request::ReadLog { .. }, Response::Invalid(_) | Response::Rejected(..)) => Some(Guarantee::Closure),
         (_, Response::Invalid(_)) => Some(Guarantee::Outcomes),
         (Request::ReadRefs(_), Response::Rejected(rejection, _)) if operation.is_git_command() => {
             let may_have_expired =
@@ -150,6 +153,11 @@ pub fn check_history(records: &[Record]) -> Vec<Violation> {
             Some(set_name) => catalog_sets.entry(set_name).or_default().push(write),
             None => repositories.entry(&write.repository).or_default().push(write),
         }
+    }
+    for (_, operations) in
+        repositories.extract_if(.., |name, _| name.ends_with(crate::landing::REPOSITORY_SUFFIX))
+    {
+        landing::check_landings(&operations, &mut violations);
     }
     for operations in repositories.into_values() {
         let history = RepositoryHistory::new(operations);

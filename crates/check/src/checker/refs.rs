@@ -67,6 +67,7 @@ fn list_rejection_causes<'a>(
         }
         Rejection::RepositoryNotFound
         | Rejection::RepositoryExists
+        | Rejection::MergeConflict
         | Rejection::Unauthorized
         | Rejection::Forbidden
         | Rejection::Other => Some(Vec::new()),

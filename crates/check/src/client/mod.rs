@@ -2,6 +2,7 @@
 
 mod catalog;
 mod idempotency;
+mod landing;
 mod ref_history;
 mod tokens;
 
@@ -66,6 +67,17 @@ fn classify_failure(failure: Failure) -> Response {
         Failure::Refused(message) => Response::Refused(message),
         Failure::Failed(message) => classify_rejection(message),
         Failure::Wrong(message) => Response::Invalid(message),
+    }
+}
+
+fn classify_outcome(outcome: Result<Outcome, Failure>, body: &[u8]) -> Response {
+    match outcome {
+        Ok(Outcome::Acknowledged) => Response::Success,
+        // The cause of an atomic failure can be on any line of the report.
+        Ok(Outcome::Stale | Outcome::Rejected(_)) => classify_rejection(format_message(body)),
+        Ok(Outcome::Refused(message)) => Response::Refused(message),
+        Ok(Outcome::Unknown(message)) => Response::Unknown(message),
+        Err(failure) => Response::Invalid(failure.to_string()),
     }
 }
 
@@ -220,14 +232,7 @@ impl Remote<'_> {
             Request::UpdateRefs(Transaction { pack_size: pack.len(), ..transaction }),
             || {
                 let body = self.post_service("git-receive-pack", RECEIVE_PACK_HEADERS, body)?;
-                Ok(match protocol::parse_push_response(200, &body, ref_count) {
-                    Ok(Outcome::Acknowledged) => Response::Success,
-                    // The cause of an atomic failure can be on any line of the report.
-                    Ok(Outcome::Stale | Outcome::Rejected(_)) => classify_rejection(format_message(&body)),
-                    Ok(Outcome::Refused(message)) => Response::Refused(message),
-                    Ok(Outcome::Unknown(message)) => Response::Unknown(message),
-                    Err(failure) => Response::Invalid(failure.to_string()),
-                })
+                Ok(classify_outcome(protocol::parse_push_response(200, &body, ref_count), &body))
             },
         )
     }
@@ -241,22 +246,24 @@ impl Remote<'_> {
         self.record_write("ref transaction", Request::UpdateRefs(transaction), &http_request)
     }
 
+    fn fetch_pack(&self, tip: ObjectId, is_shallow: bool) -> Result<FetchedPack, Response> {
+        let request = protocol::encode_fetch(&FetchRequest {
+            wants: &[tip],
+            depth: is_shallow.then_some(1),
+            ..FetchRequest::default()
+        });
+        let body = self.post_service("git-upload-pack", UPLOAD_PACK_HEADERS, request)?;
+        let pack = protocol::parse_fetch_response(&body).map_err(classify_failure)?;
+        FetchedPack::decode_pack(&pack).map_err(classify_failure)
+    }
+
     pub fn fetch_closure(&self, ref_name: &str, oid: &str, is_shallow: bool) -> Response {
         let (tip, interface) = (parse_oid(oid), if is_shallow { "shallow fetch" } else { "fetch" });
         self.record_operation(
             interface,
             Request::Fetch { ref_name: ref_name.into(), oid: oid.into() },
             || {
-                let request = protocol::encode_fetch(&FetchRequest {
-                    wants: &[tip],
-                    depth: is_shallow.then_some(1),
-                    ..FetchRequest::default()
-                });
-                let body = self.post_service("git-upload-pack", UPLOAD_PACK_HEADERS, request)?;
-                let pack = protocol::parse_fetch_response(&body).map_err(classify_failure)?;
-                FetchedPack::decode_pack(&pack)
-                    .and_then(|pack| pack.check_closure(tip, is_shallow))
-                    .map_err(classify_failure)?;
+                self.fetch_pack(tip, is_shallow)?.check_closure(tip, is_shallow).map_err(classify_failure)?;
                 Ok(Response::Success)
             },
         )

@@ -28,7 +28,19 @@ impl Remote<'_> {
         ttl_seconds: u64,
     ) -> Result<IssuedToken, Response> {
         let body = json!({"repository": self.repository, "write": patterns, "ttl_seconds": ttl_seconds});
-        parse_json(&self.send_request(&HttpRequest::from_json("POST", "/api/v1/tokens".into(), &body))?)
+        self.post_token(&body)
+    }
+
+    pub fn issue_landing_token(&self, write_pattern: &str, land_pattern: &str) -> Result<String, Response> {
+        let body = json!({
+            "repository": self.repository, "write": [write_pattern], "land": [land_pattern],
+            "ttl_seconds": TOKEN_TTL_SECONDS,
+        });
+        self.post_token(&body).map(|issued_token| issued_token.token)
+    }
+
+    fn post_token(&self, body: &serde_json::Value) -> Result<IssuedToken, Response> {
+        parse_json(&self.send_request(&HttpRequest::from_json("POST", "/api/v1/tokens".into(), body))?)
     }
 
     pub fn revoke_token(&self, IssuedToken { token, id }: &IssuedToken) -> Response {

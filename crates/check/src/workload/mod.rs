@@ -4,6 +4,7 @@ mod catalog;
 mod commits;
 mod git;
 mod idempotency;
+mod landing;
 mod ref_history;
 mod refs;
 mod revocation;
@@ -27,6 +28,7 @@ pub use self::catalog::get_catalog_set;
 use self::commits::CommitClient;
 use self::git::{ATOMIC_PAIRS, GitClient};
 use self::idempotency::IdempotencyClient;
+use self::landing::LandingClient;
 use self::ref_history::HistoryClient;
 pub use self::refs::CONTENDED_REFS;
 use self::refs::RefClient;
@@ -50,6 +52,7 @@ const HISTORY_CLIENT_COUNT: usize = 2;
 pub enum ClientKind {
     Git,
     History,
+    Landing,
     /// Undeletes and purges repositories.
     Undelete,
     Revocation,
@@ -68,6 +71,7 @@ pub struct Workload<'a> {
     pub git_repository: String,
     /// Holds refs whose earlier values only the history retains. It is never collected with retention 0.
     pub history_repository: String,
+    pub landing_repository: String,
     /// The acknowledged values of each ref of `history_repository`.
     pub retained_values: Mutex<BTreeMap<String, Vec<String>>>,
     pub commits: CommitStore,
@@ -84,6 +88,8 @@ pub struct Workload<'a> {
     used_values: Mutex<HashSet<(String, String)>>,
     /// The values among which one ref moves back and forth.
     reverted_values: Mutex<Vec<String>>,
+    /// The last acknowledged direct push to `MAIN_BRANCH` of `landing_repository`.
+    landing_base: Mutex<Option<String>>,
 }
 
 pub fn create_transaction(name: &str, old_oid: Option<String>, new_oid: Option<String>) -> Transaction {
@@ -108,6 +114,7 @@ impl<'a> Workload<'a> {
             probe_repository: format!("{owner}/probes"),
             git_repository: format!("{owner}/git"),
             history_repository: format!("{owner}/history"),
+            landing_repository: format!("{owner}{}", crate::landing::REPOSITORY_SUFFIX),
             retained_values: Mutex::default(),
             commits: CommitStore::default(),
             skipped_clients,
@@ -119,6 +126,7 @@ impl<'a> Workload<'a> {
             discarded_oids: Mutex::default(),
             used_values: Mutex::default(),
             reverted_values: Mutex::default(),
+            landing_base: Mutex::default(),
         };
         let (agent, node) = (create_agent(), workload.get_node(0));
         for repository in workload.list_repositories() {
@@ -131,8 +139,14 @@ impl<'a> Workload<'a> {
         Ok(workload)
     }
 
-    pub fn list_repositories(&self) -> [&String; 4] {
-        [&self.shared_repository, &self.probe_repository, &self.git_repository, &self.history_repository]
+    pub fn list_repositories(&self) -> [&String; 5] {
+        [
+            &self.shared_repository,
+            &self.probe_repository,
+            &self.git_repository,
+            &self.history_repository,
+            &self.landing_repository,
+        ]
     }
 
     pub fn has_client(&self, kind: ClientKind) -> bool {
@@ -182,11 +196,18 @@ impl<'a> Workload<'a> {
         let git_client_count = if self.has_client(ClientKind::Git) { clients_per_node + 1 } else { 0 };
         let git_clients = (0..git_client_count).map(|index| GitClient::new(self, index, directory));
         let git_clients = git_clients.collect::<Result<Vec<_>>>()?;
+        let node_count = self.nodes.read().len();
+        // Both need cluster version 7.
+        let has_landings = self.accepts_idempotency_keys && self.has_client(ClientKind::Landing);
+        let landing_clients =
+            (0..node_count).filter(|_| has_landings).map(|index| LandingClient::new(self, index));
+        for mut client in landing_clients.collect::<Result<Vec<_>>>()? {
+            scope.spawn(move || self.repeat_action(|| client.run_action()));
+        }
         if self.accepts_idempotency_keys {
             let mut client = IdempotencyClient::new(self);
             scope.spawn(move || self.repeat_action(|| client.run_action()));
         }
-        let node_count = self.nodes.read().len();
         let clients = (0..node_count * clients_per_node).map(|index| RefClient::new(self, index));
         for mut client in clients.collect::<Result<Vec<_>>>()? {
             scope.spawn(move || self.repeat_action(|| client.run_action()));

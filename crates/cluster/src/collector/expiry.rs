@@ -131,6 +131,7 @@ impl Collector {
                     for row in page {
                         let summary = table.summarize_row(&row)?;
                         let age = summary.observed_at.compute_age(now);
+                        let retention = table.find_row_retention(&row)?.unwrap_or(retention);
                         let is_in_scope =
                             age >= retention || (scope == PruningScope::AllRows && summary.had_majority);
                         candidates.extend(is_in_scope.then_some((row, age, summary.had_majority)));
@@ -149,6 +150,7 @@ impl Collector {
             let is_final = |result: &Observations| result.is_orphaned() || result.has_proven_age(retention);
             let results = self.observe_rows(repository, rows, is_final).await;
             for ((row, age, had_majority), result) in candidates.into_iter().zip(results) {
+                let retention = table.find_row_retention(&row)?.unwrap_or(retention);
                 if result.allows_deletion(age, had_majority, retention) {
                     table.delete_row(&mut batch, &row)?;
                 } else if result.get_proven_age().is_none() {

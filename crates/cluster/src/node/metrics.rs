@@ -70,6 +70,16 @@ impl Collector for ClusterCollector {
             ("validated_packs", "Packs from clients that were validated", counters.validated_packs.get()),
             ("peer_fetches", "Packs fetched from peers", counters.fetched_packs.get()),
             ("peer_fetch_bytes", "Size of the packs fetched from peers", counters.fetched_bytes.get()),
+            (
+                "landed_changes",
+                "Changes that this node has landed as their landing replica",
+                counters.landed_changes.get(),
+            ),
+            (
+                "landed_batches",
+                "Transactions with which this node has landed changes",
+                counters.landed_batches.get(),
+            ),
             ("peer_fetch_failures", "Failed fetches from peers", counters.failed_fetches.get()),
             ("peer_sent_frames", "Protocol messages sent", transport.sent_frames),
             (

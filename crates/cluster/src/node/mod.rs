@@ -15,6 +15,7 @@ use self::peer::PeerEndpoint;
 use crate::anti_entropy::AntiEntropy;
 use crate::data_directory::{build_storage_options, open_storage};
 use crate::environment::{Environment, PeerNetwork, SystemEnvironment, VmGeneration};
+use crate::landing::Landings;
 use crate::object_transfer::ObjectTransfer;
 use crate::object_transfer::repair::RepairQueue;
 use crate::replica_host::ReplicaHost;
@@ -34,6 +35,7 @@ pub struct Cluster {
     pub membership: Arc<MembershipDriver>,
     pub repositories: Arc<Repositories>,
     pub divergences: Arc<Divergences>,
+    pub landings: Arc<Landings>,
     pub proxy: Proxy,
     router: Router,
 }
@@ -86,6 +88,7 @@ impl Cluster {
         let repositories = Arc::new(Repositories::new(replicas.clone()));
         let proxy = Proxy::new(repositories.intents.clone(), transfer.clone());
         let divergences = Arc::new(Divergences::new(replicas.clone()));
+        let landings = Arc::new(Landings::new(repositories.clone()));
         let mut router = Router::default();
         context.add_routes(&mut router);
         transfer.add_routes(&mut router);
@@ -95,6 +98,7 @@ impl Cluster {
         seat_copy::add_routes(&membership, &mut router);
         recovery::add_routes(&membership, &mut router);
         repositories.add_routes(&mut router);
+        landings.add_routes(&mut router);
         divergences.add_routes(&mut router);
         let cluster = Arc::new(Self {
             context,
@@ -104,6 +108,7 @@ impl Cluster {
             membership,
             repositories,
             divergences,
+            landings,
             proxy,
             router,
         });

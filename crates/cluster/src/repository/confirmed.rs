@@ -23,6 +23,7 @@ pub(super) const MAX_STORED_SIZE_NAME: &str = "max_stored_size";
 pub struct ConfirmedRepository {
     repository: Repository,
     credential: Credential,
+    other_credentials: Vec<Credential>,
 }
 
 /// Local registers in which the repository has the requested name.
@@ -62,7 +63,8 @@ impl Repository {
     /// Confirms the name and `credential`. That needs a barrier only if no read has followed the opening.
     pub async fn confirm_write(&self, credential: Credential) -> Result<ConfirmedRepository> {
         self.confirm_root().await?;
-        let confirmed = ConfirmedRepository { repository: self.clone(), credential };
+        let confirmed =
+            ConfirmedRepository { repository: self.clone(), credential, other_credentials: Vec::new() };
         confirmed.check_credential().await?;
         Ok(confirmed)
     }
@@ -83,6 +85,11 @@ impl Deref for ConfirmedRepository {
 }
 
 impl ConfirmedRepository {
+    /// Makes each proposal check `credentials` too. The caller has confirmed them.
+    pub(super) fn with_other_credentials(self, credentials: &[Credential]) -> Self {
+        Self { other_credentials: credentials.to_vec(), ..self }
+    }
+
     /// Stores and pins a validated pack, unless it exceeds `max_stored_size` or the repository is purged.
     ///
     /// The erasure permit covers only the insertion. An erasure waits for every permit, and must wait neither for a
@@ -134,15 +141,26 @@ impl ConfirmedRepository {
     async fn check_credential(&self) -> Result<()> {
         self.repositories.context.confirm_credential(self.credential).await?;
         match self.repositories.replicas.confirm_revocations(&self.handle).await {
-            Ok(()) => self.repositories.context.check_credential(self.credential),
+            Ok(()) => self.build_credential_check()(),
             Err(ReadError::NotVoter) => Err(Error::Moved),
             Err(error) => Err(self.repositories.context.build_no_quorum_error(error)),
         }
     }
 
+    fn build_credential_check(&self) -> impl Fn() -> Result<()> + use<> {
+        let (context, credential, others) =
+            (self.repositories.context.clone(), self.credential, self.other_credentials.clone());
+        move || {
+            others
+                .iter()
+                .chain([&credential])
+                .try_for_each(|credential| context.check_credential(*credential))
+        }
+    }
+
     fn build_authorization(&self) -> Authorization {
-        let (context, credential) = (self.repositories.context.clone(), self.credential);
-        let is_valid = move || context.check_credential(credential).is_ok();
+        let check_credentials = self.build_credential_check();
+        let is_valid = move || check_credentials().is_ok();
         self.repositories.replicas.build_authorization(&self.handle, is_valid)
     }
 }

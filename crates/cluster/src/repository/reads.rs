@@ -168,6 +168,12 @@ impl Repository {
         self.root_check.has_started.load(Ordering::Acquire)
     }
 
+    /// Another replica has confirmed the name and the credential of the request, so its answer needs no read.
+    pub(crate) fn record_remote_confirmation(&self) {
+        self.root_check.has_started.store(true, Ordering::Release);
+        self.root_check.has_passed.store(true, Ordering::Release);
+    }
+
     /// Returns a snapshot in which the selected refs are at least as new as every update that was
     /// acknowledged before the call. With no selector, it only proves that the repository exists.
     pub async fn read_refs(&self, selectors: impl IntoIterator<Item = Selector>) -> Result<RefSnapshot> {

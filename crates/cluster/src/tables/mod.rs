@@ -59,6 +59,11 @@ pub(crate) trait DerivedTable: Sync {
 
     fn summarize_row(&self, row: &Row) -> io::Result<RowSummary>;
 
+    /// Returns the retention of `row`, if it is not the same for all rows of the table.
+    fn find_row_retention(&self, _row: &Row) -> io::Result<Option<std::time::Duration>> {
+        Ok(None)
+    }
+
     /// Adds a copied row to `batch`, with `observed_at` in place of the time of its source.
     fn put_row(
         &self,

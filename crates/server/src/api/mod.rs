@@ -9,6 +9,7 @@ pub(crate) mod commits;
 pub(crate) mod contents;
 pub(crate) mod divergences;
 mod json_object;
+pub(crate) mod merges;
 pub(crate) mod openapi;
 pub(crate) mod refs;
 pub(crate) mod repositories;

@@ -34,6 +34,7 @@ use crate::route::Route;
         contents::read_tree,
         contents::read_file,
         commits::create_commit,
+        super::merges::create_merge,
         tokens::issue_token,
         tokens::revoke_token,
         tokens::list_revocations,

@@ -74,6 +74,7 @@ pub(crate) enum RepositoryRoute<'a> {
     ReadTree { path: &'a str },
     ReadFile { path: &'a str },
     CreateCommit,
+    CreateMerge,
 }
 
 impl<'a> Route<'a> {
@@ -188,6 +189,7 @@ fn find_repository_route<'a>(method: &str, path: &'a str) -> Option<Route<'a>> {
         ("POST", "ref-transactions", "") => RepositoryRoute::UpdateRefs,
         ("GET", "history", name) => RepositoryRoute::ListHistory { name },
         ("POST", "commits", "") => RepositoryRoute::CreateCommit,
+        ("POST", "merges", "") => RepositoryRoute::CreateMerge,
         ("GET", "commits", revision) if !revision.is_empty() => RepositoryRoute::ReadCommit { revision },
         ("GET", "trees", path) => RepositoryRoute::ReadTree { path },
         ("GET", "files", path) => RepositoryRoute::ReadFile { path },

@@ -171,7 +171,7 @@ impl RepositoryRoute<'_> {
             Self::ReadCommit { .. } => (Read, Empty, Only(&[]), Api),
             Self::ReadTree { .. } => (Read, Empty, Only(&["revision"]), Api),
             Self::ReadFile { .. } => (Read, Empty, Only(&["revision"]), Api),
-            Self::CreateCommit => (Write, Buffered, Only(&[]), Api),
+            Self::CreateCommit | Self::CreateMerge => (Write, Buffered, Only(&[]), Api),
         };
         RouteSpec { access: Access::Repository(repository_name), effect, body, parameters, class }
     }

@@ -4,6 +4,7 @@ pub(crate) mod advertisement;
 pub(crate) mod fetch;
 mod haves;
 mod keepalive;
+mod landing;
 pub(crate) mod push;
 mod unchanged_refs;
 mod upload;

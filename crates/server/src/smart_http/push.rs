@@ -23,6 +23,7 @@ use refquorum_transport::body::box_body;
 use refquorum_types::{NodeId, RefName, RepositoryName};
 use tokio::sync::Notify;
 
+use super::landing::{encode_stored_notice, is_landing, land_push};
 use super::unchanged_refs::find_unchanged_refs;
 use super::upload::{CommandSection, Upload};
 use crate::body::RequestBody;
@@ -181,6 +182,16 @@ async fn complete_push(
         attempt_count += 1;
         let is_spooled = upload.is_spooled();
         let result = match open_current_repository(call, name, section, is_spooled).await {
+            Ok(repository) if is_landing(call, request) => {
+                let result = Box::pin(land_push(call, &repository, request, &mut upload)).await;
+                match confirm_answer(&repository, result).await {
+                    Ok(report) => {
+                        call.server.metrics.record_push(PushOutcome::Acknowledged, started_at.elapsed());
+                        return report;
+                    }
+                    Err(error) => Err(error),
+                }
+            }
             Ok(repository) => {
                 confirm_answer(&repository, apply_commands(call, &repository, request, &mut upload).await)
                     .await
@@ -294,22 +305,26 @@ async fn forward_push(
     request: &PushRequest,
     upload: &Upload,
 ) -> Result<Bytes> {
-    let response =
-        match forward_call(call, nodes, true, || upload.create_body(call.server).map(http::Request::new))
-            .await?
-        {
-            Forwarded::Response(response) => response,
-            Forwarded::Committed(names) => {
-                let names: HashSet<_> = names.iter().map(|(name, _)| name.as_str().as_bytes()).collect();
-                let get_result = |command: &Command| match names.contains(&command.name[..]) {
-                    true => Ok(()),
-                    false => Err(
-                        "overloaded: the replica stopped before it reported why it left this ref unchanged",
-                    ),
-                };
-                return Ok(build_report(call, request, Ok(()), request.commands.iter().map(get_result)));
-            }
-        };
+    let create_request = || {
+        let mut peer_request = http::Request::new(upload.create_body(call.server)?);
+        if is_landing(call, request) {
+            peer_request.extensions_mut().insert(refquorum_cluster::UndeclaredWrite);
+        }
+        Ok(peer_request)
+    };
+    let response = match forward_call(call, nodes, true, create_request).await? {
+        Forwarded::Response(response) => response,
+        Forwarded::Committed(names) => {
+            let names: HashSet<_> = names.iter().map(|(name, _)| name.as_str().as_bytes()).collect();
+            let get_result = |command: &Command| match names.contains(&command.name[..]) {
+                true => Ok(()),
+                false => {
+                    Err("overloaded: the replica stopped before it reported why it left this ref unchanged")
+                }
+            };
+            return Ok(build_report(call, request, Ok(()), request.commands.iter().map(get_result)));
+        }
+    };
     let (status, content) = (response.status(), response.into_body().collect().await);
     let content = content.map_err(|error| ClusterError::OutcomeUnknown(error.to_string()))?.to_bytes();
     match status {
@@ -322,9 +337,10 @@ fn build_report<'a>(
     call: &Call<'_>,
     request: &'a PushRequest,
     unpack_result: Result<(), &str>,
-    results: impl Iterator<Item = Result<(), &'a str>>,
+    results: impl Iterator<Item = Result<(), &'a str>> + Clone,
 ) -> Bytes {
     let mut output = Vec::with_capacity(128);
+    encode_stored_notice(&mut output, request, results.clone().map(|result| result.is_ok()));
     let names = request.commands.iter().map(|command| &command.name[..]);
     encode_report(&mut output, &request.capabilities, unpack_result, names.zip(results));
     reserve_report(call, output.into())

@@ -132,7 +132,6 @@ impl Claims {
     }
 
     /// `target` is the branch, and not its name under `refs/land/`.
-    #[allow(dead_code, reason = "no route lands changes yet")]
     pub fn check_land(&self, target: &RefName) -> Result<()> {
         let scopes = [self.get_write_scope(), &self.extension.land_scope];
         match scopes.iter().any(|scope| scope.has_match(target.as_str())) {

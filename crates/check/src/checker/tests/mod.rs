@@ -4,6 +4,7 @@ mod catalog;
 mod clients;
 mod faults;
 mod idempotency;
+mod landing;
 mod refs;
 
 use super::Guarantee::*;

@@ -10,6 +10,7 @@
 
 mod admit;
 mod commit;
+pub(super) mod landing;
 mod large_updates;
 mod policy;
 mod replicate;
@@ -42,6 +43,8 @@ const MAX_REVALIDATION_COUNT: usize = 4;
 /// The client of an update, and its rights.
 pub struct Writer {
     credential: Credential,
+    /// Those of the other clients on whose behalf the update is made.
+    other_credentials: Vec<Credential>,
     proxied_write: Option<ProxiedWrite>,
     /// See [`Self::set_write_prefixes`].
     limited_prefixes: SmallVec<[Arc<str>; 2]>,
@@ -60,6 +63,7 @@ impl Writer {
         let (limited_prefixes, namespace_prefixes) = Default::default();
         Self {
             credential,
+            other_credentials: Vec::new(),
             proxied_write,
             limited_prefixes,
             namespace_prefixes,
@@ -79,7 +83,7 @@ pub struct RefUpdate {
 }
 
 /// Why one update was rejected. It did not happen and never will.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
 pub enum RefError {
     #[error("stale ref: cannot lock ref: expected {}, actual {}", describe_oid(.expected), describe_oid(.actual))]
     Stale { expected: Option<ObjectId>, actual: Option<ObjectId> },
@@ -186,7 +190,23 @@ impl Repository {
 impl Update<'_> {
     async fn run_stages(&mut self, pack: Option<PackData>) -> Result<()> {
         let permits = self.admit_commands(!matches!(pack, Some(PackData::File(_)))).await?;
-        let confirmed = &self.repository.confirm_write(self.writer.credential).await?;
+        let confirmed = self.repository.confirm_write(self.writer.credential).await?;
+        let confirmed = &confirmed.with_other_credentials(&self.writer.other_credentials);
+        self.prepare_new_values(confirmed, pack).await?;
+        self.replicate_values().await?;
+        self.commit_commands(confirmed).await?;
+        if !self.commands.is_empty() {
+            permits.record_commit();
+        }
+        Ok(())
+    }
+
+    /// Validates and stores `pack`, and pins and checks the new values.
+    async fn prepare_new_values(
+        &mut self,
+        confirmed: &ConfirmedRepository,
+        pack: Option<PackData>,
+    ) -> Result<()> {
         let scope = if pack.is_some() { SearchScope::AllSeats } else { SearchScope::Majority };
         if let Some(data) = pack.filter(|_| !self.commands.is_empty())
             && !self.ingest_inline_pack(confirmed, &data).await?
@@ -195,13 +215,7 @@ impl Update<'_> {
         }
         let new_oids = self.list_oids(|command| &command.new);
         let missing_oids = self.pin_new_values(&new_oids, scope).await?;
-        self.validate_new_values(new_oids, missing_oids).await?;
-        self.replicate_values().await?;
-        self.commit_commands(confirmed).await?;
-        if !self.commands.is_empty() {
-            permits.record_commit();
-        }
-        Ok(())
+        self.validate_new_values(new_oids, missing_oids).await
     }
 
     /// Validates and stores a small pack on this thread. Returns false if it needs [`Self::ingest_pack_in_pool`].

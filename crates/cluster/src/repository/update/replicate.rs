@@ -31,8 +31,8 @@ pub(super) struct StoredPack {
     pub checked_size_limit: Option<u64>,
     /// The stored objects on which `attachment` depends.
     prerequisites: Vec<ObjectId>,
-    attached_oids: HashSet<ObjectId>,
-    pushed_pack: Option<Arc<PushedPack>>,
+    pub attached_oids: HashSet<ObjectId>,
+    pub pushed_pack: Option<Arc<PushedPack>>,
 }
 
 impl ConfirmedRepository {
