@@ -28,6 +28,10 @@ wait_for_steps() {
     done
     step_pids=()
     if ((${#failed_names[@]})); then
+        # The logs of the nodes are long, so the messages of the failed assertions are repeated last.
+        for name in "${failed_names[@]}"; do
+            { grep --text --after-context=3 'panicked at' "$step_log_directory/$name.log" || true; } | cut -c-2000
+        done
         echo "failed steps: ${failed_names[*]}; their logs are in $step_log_directory" >&2
         return 1
     fi

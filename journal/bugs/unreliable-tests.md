@@ -67,3 +67,14 @@ Each row has 96 runs with the trace, 12 at a time on two cores:
 - **Symptom:** Its mock server once read a request that was not UTF-8, while other test processes ran.
 - **Likely cause,** not reproduced: `Founders::forward_connections` and the `Proxy` of the transport tests keep forwarding to the port of a stopped node, which another process can then get.
   They should reserve that port, as `PortReservations` does.
+
+## The upgrade tests
+
+`completes_an_upgrade_whose_node_is_killed_after_any_step` failed once in CI, and the retained output lacked the assertion.
+It then passed 24 of 24 runs. A variant that only killed and restarted one node, 498 times, failed the same check 20 times:
+
+- 13 pushes reused an object that a collection had removed. Since B45, such a push is refused instead of rejected while a replica is down.
+- 7 repeated purges got 504, because the killed node still counted as reachable and did not list its bundles.
+
+The manual describes both answers, and the test excused only a third of this kind, the unfinished erasure. It now excuses all three, and only during an outage.
+Turning the first into a rejection would bring B45 back. That the CI failure was one of the two is likely, but unproven; CI now repeats failed assertions at its end.

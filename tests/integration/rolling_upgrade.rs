@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Instant;
 
-use refquorum_check::history::{Operation, Record, Response, Time, read_history};
+use refquorum_check::history::{Operation, Record, Request, Response, Time, read_history};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -163,7 +163,7 @@ impl<'a> CheckRun<'a> {
         self.start_node(node_name, binary);
     }
 
-    /// Checks the guarantees, and that only requests to a stopped node, and erasures on one, have failed.
+    /// Checks the guarantees, and that only requests to a stopped node, or that need its answer, have failed.
     fn assert_success(mut self) {
         self.wait_for_writes();
         assert!(self.process.wait().unwrap().success(), "`refquorum check` has found a violation");
@@ -171,9 +171,8 @@ impl<'a> CheckRun<'a> {
             let overlaps_outage = |(node_name, start, end): &(&str, Time, Time)| {
                 let is_called =
                     operation.second_node.iter().chain([&operation.node]).any(|name| name == node_name);
-                let is_unerased = matches!(&operation.response, Response::Unknown(text)
-                    if text.split_once("are not erased from").is_some_and(|(_, names)| names.contains(node_name)));
-                (is_called || is_unerased) && (operation.end >= *start && operation.start <= *end)
+                (is_called || needs_every_replica(operation, node_name))
+                    && (operation.end >= *start && operation.start <= *end)
             };
             let is_answered =
                 operation.response.is_success() || matches!(operation.response, Response::Rejected(..));
@@ -185,6 +184,21 @@ impl<'a> CheckRun<'a> {
         );
         let examples = &failures[..failures.len().min(10)];
         assert_eq!(failures.len(), 0, "outages={:?}, examples={examples:?}", self.outages);
+    }
+}
+
+/// Returns whether `operation` has a documented failure of a request that needs the answer of `stopped_name`.
+fn needs_every_replica(operation: &Operation, stopped_name: &str) -> bool {
+    match (&operation.request, &operation.response) {
+        // Only all five replicas together can reject a push for a missing object.
+        (Request::UpdateRefs(transaction), Response::Refused(text)) => {
+            transaction.reuses_objects && text.contains("the replicas that may retain object")
+        }
+        (_, Response::Unknown(text)) => {
+            text.split_once("are not erased from").is_some_and(|(_, names)| names.contains(stopped_name))
+                || text.contains(&format!("repeat the purge once {stopped_name} can list its bundles"))
+        }
+        _ => false,
     }
 }
 
