@@ -76,5 +76,5 @@ It then passed 24 of 24 runs. A variant that only killed and restarted one node,
 - 13 pushes reused an object that a collection had removed. Since B45, such a push is refused instead of rejected while a replica is down.
 - 7 repeated purges got 504, because the killed node still counted as reachable and did not list its bundles.
 
-The manual describes both answers, and the test excused only a third of this kind, the unfinished erasure. It now excuses all three, and only during an outage.
+The manual describes both answers, and the test excused only a third of this kind, the unfinished erasure. It now excuses all three, and only during an outage; 803 further restarts, also beside 0.6.0, then passed.
 Turning the first into a rejection would bring B45 back. That the CI failure was one of the two is likely, but unproven; CI now repeats failed assertions at its end.
