@@ -6,25 +6,27 @@ use crate::damaged_objects::{build_commit, stop_and_damage_node};
 use crate::harness::*;
 
 /// Pushes `content` twice through west-1, and damages the copy of east-1 in between. The second push has the same commit,
-/// or a child with the same tree.
-fn check_repeated_push(content: &[u8], has_same_commit: bool) {
+/// or a child with the same tree, and also creates `tag_count` tags.
+fn check_repeated_push(content: &[u8], has_same_commit: bool, tag_count: usize) {
     let cluster = &TestCluster::start_private(&["--set=group_count=1"]);
     let remote = cluster.create_remote();
-    let push_commit = |ref_name, parent| {
+    let push_commit = |ref_names: &[String], parent| {
         let (oid, _, pack) = build_commit(content, parent);
-        assert_contains(
-            &remote.send_raw_push(WEST_1, "", &[(ref_name, None, Some(&oid))], &pack),
-            "ok refs/",
-        );
+        let updates: Vec<_> =
+            ref_names.iter().map(|name| (name.as_str(), None, Some(oid.as_str()))).collect();
+        let capabilities = if updates.len() > 1 { "atomic" } else { "" };
+        assert_contains(&remote.send_raw_push(WEST_1, capabilities, &updates, &pack), "ok refs/");
         oid
     };
-    let first_oid = push_commit(MAIN, None);
+    let first_oid = push_commit(&[MAIN.into()], None);
     remote.wait_until_converged(EAST_1);
     stop_and_damage_node(cluster, &[content]);
     cluster.restart_nodes(&[EAST_1]);
     cluster.wait_until_settled(WEST_1);
     cluster.kill_nodes(&[WEST_2, FAR_1]);
-    push_commit("refs/heads/side", (!has_same_commit).then_some(&first_oid));
+    let mut ref_names = vec!["refs/heads/side".to_owned()];
+    ref_names.extend((0..tag_count).map(|index| format!("refs/tags/{index}")));
+    push_commit(&ref_names, (!has_same_commit).then_some(&first_oid));
 
     assert_contains(&cluster.read_log(EAST_1), "repairing an object");
     // No peer remains that could repair the copy.
@@ -38,20 +40,26 @@ fn check_repeated_push(content: &[u8], has_same_commit: bool) {
 
 #[test]
 fn attachment_replaces_a_damaged_duplicate() {
-    check_repeated_push(&generate_random_bytes(2000), true);
+    check_repeated_push(&generate_random_bytes(2000), true, 0);
 }
 
 #[test]
 fn attachment_replaces_a_duplicate_that_is_too_large_for_a_frame_thread() {
-    check_repeated_push(&[generate_random_bytes(100_000), vec![0; 1 << 20]].concat(), true);
+    check_repeated_push(&[generate_random_bytes(100_000), vec![0; 1 << 20]].concat(), true, 0);
 }
 
 #[test]
 fn large_push_replaces_a_damaged_object_of_a_stored_commit() {
-    check_repeated_push(&generate_random_bytes(1 << 20), true);
+    check_repeated_push(&generate_random_bytes(1 << 20), true, 0);
 }
 
 #[test]
 fn large_push_replaces_a_damaged_object_that_its_parent_reaches() {
-    check_repeated_push(&generate_random_bytes(1 << 20), false);
+    check_repeated_push(&generate_random_bytes(1 << 20), false, 0);
+}
+
+/// The weight of the Accept exceeds `MAX_FRAME_WEIGHT`.
+#[test]
+fn attachment_of_a_large_transaction_replaces_a_damaged_duplicate() {
+    check_repeated_push(&generate_random_bytes(2000), true, 16_384);
 }

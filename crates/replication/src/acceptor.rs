@@ -80,7 +80,7 @@ impl<H: Host> Replica<H> {
 
     /// Queues the Accept. [`Self::advance_transaction`] answers it once the transaction is ready and its
     /// objects are present.
-    pub(crate) fn handle_accept(&mut self, seat: usize, vote: Vote, broadcast: bool) {
+    pub(crate) fn handle_accept(&mut self, seat: usize, vote: Vote, broadcast: bool, is_relayed: bool) {
         let Vote { ballot, transaction, accept_time } = vote;
         self.host.get_ballot_clock().observe_round(ballot.round);
         self.catch_up.peers[seat].has_near_majority = !broadcast;
@@ -89,6 +89,7 @@ impl<H: Host> Replica<H> {
         self.catch_up.peers[seat].has_large_proposal |= pending.weight > MAX_SMALL_WEIGHT;
         pending.attempted_at = self.now;
         pending.is_committed |= is_chosen;
+        pending.has_original_accept |= !is_relayed;
         if self.now >= pending.first_seen_at + self.settings.attempt_timeout {
             pending.stalled_at = Some(self.now);
         }

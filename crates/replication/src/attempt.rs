@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use refquorum_types::{QUORUM_SIZE, RefName};
 
 use crate::held_ballots::PreparedBallot;
@@ -208,13 +207,14 @@ impl<H: Host> Replica<H> {
         self.get_tally_mut(transaction.id, ballot).proposal = Some(proposal.id);
         let attachment = match (&proposal.goal, &proposal.transaction) {
             (Goal::Update { request, .. }, Some(own)) if own.id == transaction.id => {
-                request.attachment.clone()
+                Some(request.attachment.clone())
             }
-            _ => Bytes::new(),
+            _ => None,
         };
         let broadcast = !self.has_near_majority();
         let accept_time = self.host.get_accept_time(proposal.truncation_count);
-        let message = Message::Accept { vote: Vote { ballot, transaction, accept_time }, broadcast };
-        self.send_with_attachment(&self.list_nodes(), message, attachment);
+        let vote = Vote { ballot, transaction, accept_time };
+        let message = Message::Accept { vote, broadcast, is_relayed: attachment.is_none() };
+        self.send_with_attachment(&self.list_nodes(), message, attachment.unwrap_or_default());
     }
 }

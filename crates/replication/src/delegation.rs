@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use refquorum_types::SEAT_COUNT;
+use refquorum_types::{NodeId, SEAT_COUNT};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -69,7 +69,11 @@ impl<H: Host> Replica<H> {
         );
     }
 
-    pub(crate) fn handle_delegation(&mut self, transaction: Arc<Transaction>) {
+    pub(crate) fn handle_delegation(&mut self, delegate: NodeId, transaction: Arc<Transaction>) {
+        self.verifications.mark_verified(transaction.id);
+        if delegate != self.host.get_node_id() {
+            return;
+        }
         let names = compute_minimal_cover(transaction.iterate_names().cloned());
         self.start_proposal(Goal::Delegated(transaction), names, Priority::Normal);
     }

@@ -106,7 +106,10 @@ impl<H: Host> Replica<H> {
                 }
                 // The coordinator may be waiting for this vote even if the others' votes reached this replica.
                 let (accept, is_committed) = (pending.open_accept.take(), pending.is_committed);
-                if let Some(accept) = accept {
+                if accept.is_some() && !pending.has_original_accept && self.require_verification(&transaction)
+                {
+                    self.pending.get_or_insert(&transaction, self.now).open_accept = accept;
+                } else if let Some(accept) = accept {
                     self.answer_accept(
                         accept,
                         Vote {

@@ -38,6 +38,7 @@ mod seat_copy;
 mod settings;
 mod size_limit;
 mod transaction;
+mod verification;
 mod weight;
 
 pub use ballot::{Ballot, BallotClock, Priority};
@@ -53,4 +54,5 @@ pub use seat_copy::SeatCopy;
 pub use settings::Settings;
 pub use size_limit::{compute_max_data_size, estimate_size};
 pub use transaction::{Transaction, TransactionId, Write};
+pub use verification::VerificationRequest;
 pub use weight::MAX_SMALL_WEIGHT;

@@ -87,6 +87,9 @@ pub enum Message {
     Accept {
         vote: Vote,
         broadcast: bool,
+        /// Set by a delegate or a recovery, which has no pack for the transaction.
+        #[serde(with = "refquorum_types::added_field")]
+        is_relayed: bool,
     },
     /// The sender's vote is durable, with the transaction's objects.
     Accepted {

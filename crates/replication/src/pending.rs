@@ -36,6 +36,8 @@ pub(crate) struct Pending {
     /// For each peer that reported a vote in a barrier reply, that peer's sequence of the vote.
     pub reported_sequences: [Option<Sequence>; SEAT_COUNT],
     pub is_committed: bool,
+    /// An Accept that is not relayed has arrived, so the vote needs no verification.
+    pub has_original_accept: bool,
     /// The vote or the application waits for objects.
     pub lacks_objects: bool,
     /// The vote or the application waits for disk space.
@@ -102,6 +104,7 @@ impl PendingTable {
                 open_accept: None,
                 reported_sequences: [None; SEAT_COUNT],
                 is_committed: false,
+                has_original_accept: false,
                 lacks_objects: false,
                 lacks_space: false,
                 stalled_at: None,

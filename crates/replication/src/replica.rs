@@ -17,6 +17,7 @@ use crate::pending::PendingTable;
 use crate::promises::Promises;
 use crate::proposal::Proposals;
 use crate::reader::Reads;
+use crate::verification::Verifications;
 use crate::{
     Ballot, Divergence, Host, Message, Record, Registers, Sequence, Settings, StoredState, Timestamp,
     TransactionId,
@@ -53,6 +54,7 @@ pub struct Replica<H: Host> {
     pub(crate) held_ballots: HeldBallots,
     pub(crate) reads: Reads<H::ReadToken>,
     pub(crate) catch_up: CatchUp,
+    pub(crate) verifications: Verifications,
     pub(crate) maintenance_at: Option<Timestamp>,
     /// Set if the size limit has rejected an update since the last maintenance that found no vacuum necessary.
     pub(crate) has_rejected_growth: bool,
@@ -96,6 +98,7 @@ impl<H: Host> Replica<H> {
             held_ballots: HeldBallots::default(),
             reads: Reads::default(),
             catch_up: CatchUp::new(stored.cursors, latest_sequence),
+            verifications: Verifications::default(),
             maintenance_at: None,
             has_rejected_growth: false,
             latest_sequence,
@@ -121,6 +124,7 @@ impl<H: Host> Replica<H> {
         !self.reads.is_empty()
             || self.proposals.has_updates()
             || self.catch_up.is_fetching()
+            || self.verifications.is_running()
             || !self.unsynced_messages.is_empty()
     }
 
@@ -231,16 +235,15 @@ impl<H: Host> Replica<H> {
                 self.handle_prepare(seat, ballot, &names, priority, protection);
             }
             Message::Promise(promise) => self.handle_promise(seat, promise),
-            Message::Accept { vote, broadcast } => self.handle_accept(seat, vote, broadcast),
+            Message::Accept { vote, broadcast, is_relayed } => {
+                self.handle_accept(seat, vote, broadcast, is_relayed)
+            }
             Message::Accepted { ballot, transaction } => self.handle_accepted(seat, ballot, transaction),
             Message::Refusal { ballot, transaction, round, floor } => {
                 self.held_ballots.discard_rounds(floor);
                 self.handle_refusal(seat, ballot, transaction, round)
             }
-            Message::Delegate { delegate, transaction } if delegate == self.host.get_node_id() => {
-                self.handle_delegation(transaction)
-            }
-            Message::Delegate { .. } => {}
+            Message::Delegate { delegate, transaction } => self.handle_delegation(delegate, transaction),
             Message::Commit { transaction } => self.mark_committed(transaction),
             Message::OutcomeQuery { proposal, transaction } => {
                 self.handle_outcome_query(seat, proposal, &transaction)

@@ -1,6 +1,7 @@
 //! The [`Host`] of a simulated node. It queues the replica's effects for the event loop.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use refquorum_replication::{
     BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence, Timestamp,
-    UpdateOutcome, Value,
+    TransactionId, UpdateOutcome, Value, VerificationRequest,
 };
 use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId, RefName};
 
@@ -24,8 +25,11 @@ pub(crate) enum Effect {
     },
     /// The replica has voted without the new or the replaced values of a transaction.
     VoteWithoutObjects,
+    /// The replica has voted for new values, and has neither received their attachment nor verified them.
+    VoteWithoutVerification,
     Sync(LogPosition),
     Fetch(FetchRequest),
+    Verify(TransactionId),
     CompleteRead(OperationId, Result<Registers, ReadError>),
     CompleteUpdate(OperationId, UpdateOutcome),
 }
@@ -42,6 +46,8 @@ pub(crate) struct Machine {
     pub has_large_message: [bool; NODE_COUNT],
     /// Set during a collection: the objects that were pinned, stored or touched since it began.
     pub touched_objects: Option<ObjectSet>,
+    /// The transactions whose attachment the node has received, or whose objects it has verified.
+    pub verified_ids: BTreeSet<TransactionId>,
     pub effects: Vec<Effect>,
     pub free_space: FreeSpace,
     /// The epoch that began with the last reboot on an intact disk.
@@ -131,15 +137,26 @@ impl Host for SimulatedHost {
         self.queue_effect(Effect::Append { have_registers_changed: digest.is_some() });
         let mut machine = self.machine.borrow_mut();
         let is_import = machine.find_voting_seat().is_none();
-        let (mut required_objects, mut changed_names) = (0, Vec::new());
+        let (mut required_objects, mut changed_objects, mut changed_names) = (0, 0, Vec::new());
         for record in records.iter().filter(|_| !is_import) {
             match record {
-                Record::Register { name, .. } => changed_names.push(name),
+                Record::Register { name, new, .. } => {
+                    changed_names.push(name);
+                    changed_objects |= build_object_set(new.as_ref().and_then(|new| new.register.get_oid()));
+                }
                 Record::Vote { vote: Some(vote), .. } => {
                     let names = vote.transaction.iterate_names().filter(|name| !changed_names.contains(name));
                     let old_oids =
                         names.filter_map(|name| machine.disk.current.registers.get(name)?.register.get_oid());
-                    required_objects |= build_object_set(old_oids.chain(vote.transaction.collect_oids()));
+                    let (id, old_objects) = (vote.transaction.id, build_object_set(old_oids));
+                    let new_objects = build_object_set(vote.transaction.collect_oids());
+                    required_objects |= old_objects | new_objects;
+                    if new_objects & !(old_objects | changed_objects) != 0
+                        && id.proposer != self.ballot_clock.get_proposer()
+                        && !machine.verified_ids.contains(&id)
+                    {
+                        machine.effects.push(Effect::VoteWithoutVerification);
+                    }
                 }
                 _ => {}
             }
@@ -190,6 +207,10 @@ impl Host for SimulatedHost {
 
     fn fetch_objects(&mut self, request: FetchRequest) {
         self.queue_effect(Effect::Fetch(request));
+    }
+
+    fn verify_objects(&mut self, request: VerificationRequest) {
+        self.queue_effect(Effect::Verify(request.transaction));
     }
 
     fn complete_read(&mut self, token: OperationId, result: Result<Registers, ReadError>) {

@@ -112,6 +112,11 @@ impl Simulation {
         let Envelope { sender, receiver, epoch, message, attachment } = envelope;
         if let Some(Attachment { objects, .. }) = Attachment::decode_bytes(&attachment) {
             let mut machine = self.nodes[receiver].machine.borrow_mut();
+            if let Message::Accept { vote: Vote { transaction, .. }, .. }
+            | Message::Delegate { transaction, .. } = &message
+            {
+                machine.verified_ids.insert(transaction.id);
+            }
             let prerequisites = self.graph.compute_closure(objects) & !objects;
             if prerequisites & !machine.disk.current.objects == 0 {
                 machine.store_objects(objects);

@@ -6,7 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
-use refquorum_replication::{BallotClock, FetchKind, FetchRequest, Replica, Sequence, Timestamp};
+use refquorum_replication::{
+    BallotClock, FetchKind, FetchRequest, Replica, Sequence, Timestamp, TransactionId,
+};
 use refquorum_types::{LogPosition, NodeId};
 
 use crate::disk::{Disk, Image};
@@ -71,6 +73,7 @@ impl Node {
             round_trips: [None; NODE_COUNT],
             has_large_message: [false; NODE_COUNT],
             touched_objects: None,
+            verified_ids: Default::default(),
             effects: Vec::new(),
             free_space: FreeSpace::Objects,
             reboot_epoch: None,
@@ -196,6 +199,13 @@ impl Simulation {
             Effect::VoteWithoutObjects => {
                 self.checker.report_violation(format!("closure: n{node} votes without objects"))
             }
+            Effect::VoteWithoutVerification => {
+                self.checker.report_violation(format!("closure: n{node} votes without a verification"))
+            }
+            Effect::Verify(id) => {
+                let delay = self.sample_delay(self.scenario.sync_latency / 4);
+                self.schedule_event(delay, node, Event::VerificationEnd(id));
+            }
             Effect::Sync(position) => self.schedule_sync(node, position),
             Effect::Fetch(request) => {
                 let delay = self.sample_delay(2 * self.scenario.latencies[node][request.source.0 as usize]);
@@ -257,6 +267,13 @@ impl Simulation {
             objects &= self.random.random::<ObjectSet>();
         }
         self.nodes[node].pin_objects(owner, self.graph.compute_closure(objects));
+    }
+
+    /// A verification fails as often as a fetch.
+    pub(crate) fn finish_verification(&mut self, node: usize, id: TransactionId) {
+        let is_intact = !self.random.random_bool(self.scenario.fetch_failure_probability);
+        self.nodes[node].machine.borrow_mut().verified_ids.extend(is_intact.then_some(id));
+        self.call_replica(node, |replica| replica.handle_verification_end(id, is_intact));
     }
 
     pub(crate) fn handle_fetch_transfer(&mut self, node: usize, request: FetchRequest) {

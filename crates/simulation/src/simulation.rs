@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
-use refquorum_replication::{FetchKind, FetchRequest, Registers, Replica};
+use refquorum_replication::{FetchKind, FetchRequest, Registers, Replica, TransactionId};
 use refquorum_types::{Epoch, Group, LogPosition, NodeId, Seat};
 
 use crate::checker::Checker;
@@ -24,6 +24,7 @@ pub(crate) enum Event {
     SyncEnd(LogPosition),
     FetchTransfer(FetchRequest),
     FetchEnd(FetchKind),
+    VerificationEnd(TransactionId),
     Collection(CollectionStep),
     Heartbeat,
     Join,
@@ -187,6 +188,7 @@ impl Simulation {
                 self.schedule_join(node);
             }
             Event::FetchTransfer(request) => self.handle_fetch_transfer(node, request),
+            Event::VerificationEnd(id) => self.finish_verification(node, id),
             Event::FetchEnd(kind) => {
                 self.nodes[node].unpin_objects(kind.into());
                 if kind == FetchKind::Merge && !self.nodes[node].has_space_for_objects() {

@@ -448,6 +448,9 @@ impl ReplicaHost {
             Effect::Fetch(request) => {
                 drop(self.context.spawn_task(self.clone().run_fetch(handle.clone(), request)))
             }
+            Effect::Verify(request) => {
+                drop(self.context.spawn_task(self.clone().run_verification(handle.clone(), request)))
+            }
             // A send fails if the client has disconnected.
             Effect::CompleteRead(sender, result) => drop(sender.send(result)),
             Effect::CompleteUpdate(sender, outcome) => drop(sender.send(outcome)),

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use refquorum_membership::RunPosition;
 use refquorum_replication::Message;
 use refquorum_storage::Verification;
-use refquorum_types::{Epoch, NodeId, RepositoryId};
+use refquorum_types::{ClusterVersion, Epoch, NodeId, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use super::{Event, ReplicaHandle, ReplicaHost};
@@ -45,10 +45,25 @@ pub(crate) struct Envelope {
     /// The sender's time of day, in a barrier reply from version 7 on.
     #[serde(with = "refquorum_types::added_field")]
     pub clock_reading: Option<SystemTime>,
+    /// The attachment of a large message, from version 7 on. That of a frame follows the header.
+    #[serde(with = "refquorum_types::added_field")]
+    pub attachment: Bytes,
 }
 
 impl ReplicaHost {
-    pub(super) fn encode_envelope(&self, handle: &ReplicaHandle, epoch: Epoch, message: Message) -> Bytes {
+    pub(super) fn encode_envelope(
+        &self,
+        handle: &ReplicaHandle,
+        epoch: Epoch,
+        mut message: Message,
+        mut attachment: Bytes,
+    ) -> Bytes {
+        if let Message::Accept { is_relayed, .. } = &mut message
+            && (*is_relayed || !attachment.is_empty())
+            && !self.context.has_version(ClusterVersion::V7)
+        {
+            (*is_relayed, attachment) = (false, Bytes::new());
+        }
         let membership = &self.context.membership;
         let position = matches!(message, Message::Accepted { .. } | Message::Commit { .. })
             .then(|| membership.get_run_position());
@@ -65,6 +80,7 @@ impl ReplicaHost {
             revocation_version,
             erasure_count,
             truncation_count,
+            attachment,
             cluster_time: self.context.get_min_cluster_time(),
         })
         .into()

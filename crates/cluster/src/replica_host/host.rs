@@ -8,7 +8,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use refquorum_replication::{
     AcceptTime, BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence,
-    StoredState, Timestamp, UpdateOutcome, Value,
+    StoredState, Timestamp, UpdateOutcome, Value, VerificationRequest,
 };
 use refquorum_storage::{ObjectStore, SpaceUse};
 use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId, RefName, RepositoryId, SEAT_COUNT};
@@ -33,6 +33,7 @@ pub(super) type ReadSender = oneshot::Sender<Result<Registers, ReadError>>;
 pub(super) enum Effect {
     Send { peers: SmallVec<[NodeId; SEAT_COUNT]>, epoch: Epoch, message: Message, attachment: Bytes },
     Fetch(FetchRequest),
+    Verify(VerificationRequest),
     CompleteRead(ReadSender, Result<Registers, ReadError>),
     CompleteUpdate(oneshot::Sender<UpdateOutcome>, UpdateOutcome),
     CompleteCall(Box<dyn FnOnce() + Send>),
@@ -264,6 +265,10 @@ impl Host for NodeHost {
 
     fn fetch_objects(&mut self, request: FetchRequest) {
         self.effects.push(Effect::Fetch(request));
+    }
+
+    fn verify_objects(&mut self, request: VerificationRequest) {
+        self.effects.push(Effect::Verify(request));
     }
 
     fn complete_read(&mut self, token: Self::ReadToken, result: Result<Registers, ReadError>) {

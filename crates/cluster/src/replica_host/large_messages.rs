@@ -99,15 +99,15 @@ impl ReplicaHost {
         }
         let ChargedBytes { bytes, reservation: _reservation } = header;
         let decode_header = move || decode_value::<Envelope>(&bytes);
-        let envelope = self.context.run_in_pool(BlockingPool::NormalPriority, decode_header).await?;
+        let mut envelope = self.context.run_in_pool(BlockingPool::NormalPriority, decode_header).await?;
         let handle = self.open_voting_replica(&envelope.repository).await?;
-        self.receive_envelope(sender, envelope, Bytes::new())?;
+        let attachment = std::mem::take(&mut envelope.attachment);
+        self.receive_envelope(sender, envelope, attachment)?;
         self.context.transport.flush();
         self.call_replica(&handle, 0, |_| ()).await;
         Ok(create_full_body(Bytes::new()))
     }
 
-    /// A large message loses its attachment, so its receivers fetch the objects.
     pub(super) fn send_message(
         self: &Arc<Self>,
         handle: &Arc<ReplicaHandle>,
@@ -117,11 +117,12 @@ impl ReplicaHost {
         attachment: Bytes,
     ) {
         let message = if !is_large_message(&message) {
-            QueuedMessage::Small(Frame { header: self.encode_envelope(handle, epoch, message), attachment })
+            let header = self.encode_envelope(handle, epoch, message, Bytes::new());
+            QueuedMessage::Small(Frame { header, attachment })
         } else {
             let (replicas, handle) = (self.clone(), handle.clone());
             let encode_header = move || {
-                let bytes = replicas.encode_envelope(&handle, epoch, message).into();
+                let bytes = replicas.encode_envelope(&handle, epoch, message, attachment).into();
                 Bytes::from_owner(ChargedBytes::new(&replicas.context, bytes))
             };
             QueuedMessage::Large(Arc::new(LazyLock::new(Box::new(encode_header))))

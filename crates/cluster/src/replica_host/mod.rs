@@ -17,6 +17,7 @@ pub(crate) mod register_space;
 pub(crate) mod revocation;
 mod table;
 mod timers;
+mod verification;
 
 use std::io;
 use std::sync::Arc;

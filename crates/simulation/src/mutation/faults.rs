@@ -52,6 +52,15 @@ pub(super) const MUTATIONS: &[Mutation] = &[
         ]],
     },
     Mutation {
+        name: "relayed-accept-skips-verification",
+        expectation: Unsafe,
+        substitutions: &[[
+            "replication/acceptor",
+            "pending.has_original_accept |= !is_relayed;",
+            "pending.has_original_accept |= !is_relayed || true;",
+        ]],
+    },
+    Mutation {
         name: "attachment-skips-prerequisites",
         expectation: Unsafe,
         substitutions: &[[

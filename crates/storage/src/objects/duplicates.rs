@@ -5,7 +5,8 @@
 use std::cell::OnceCell;
 use std::io;
 
-use refquorum_git::{EntryHeader, ObjectCache, PackEntry, StoredEntry};
+use refquorum_git::{EntryHeader, EntrySource, ObjectCache, PackEntry, StoredEntry};
+use refquorum_types::ObjectId;
 
 use super::repair::OBJECT_CACHE_BYTES;
 use super::{Damage, ObjectStore};
@@ -80,5 +81,24 @@ impl<'a> DuplicateVerifier<'a> {
     pub fn repair_packed_entry(&self, retained: &StoredEntry, duplicate: &StoredEntry) -> io::Result<bool> {
         Ok(!self.verify_retained_entry(retained, &duplicate.header)?
             && self.store.repair_from_duplicate(retained, duplicate)?)
+    }
+}
+
+impl ObjectStore {
+    /// Verifies the hashes of the pinned `oids`, for a vote without their pack. Records the damaged objects, and returns
+    /// whether all are present and intact. Blocks.
+    pub fn verify_objects(&self, oids: &[ObjectId]) -> io::Result<bool> {
+        let (cache, mut are_intact) = (ObjectCache::new(OBJECT_CACHE_BYTES), true);
+        for oid in oids {
+            let Some(entry) = self.find_entry(oid)? else { return Ok(false) };
+            // The second check repeats the lookup, because a compaction may have moved `entry`.
+            if self.compute_stored_hash(&entry, &cache)? != Some(*oid)
+                && !self.list_unreadable_entries(oid)?.is_empty()
+            {
+                self.engine.record_damage(&self.repository, Damage::Object(*oid));
+                are_intact = false;
+            }
+        }
+        Ok(are_intact)
     }
 }

@@ -60,7 +60,7 @@ fn build_deletion(repository: &Repository, name: &RefName) -> Vote {
 fn deliver_accept(replicas: &[Repository], vote: &Vote) {
     let (sender, epoch) = (replicas[0].repositories.context.node_id, vote.ballot.epoch);
     for replica in replicas {
-        let message = Message::Accept { vote: vote.clone(), broadcast: true };
+        let message = Message::Accept { vote: vote.clone(), broadcast: true, is_relayed: false };
         let event = Event::Message { sender, epoch, message, objects: None };
         replica.repositories.replicas.submit_events(&replica.handle, [event]);
     }
