@@ -7,7 +7,7 @@
 | The Accept had no attachment because | Now |
 | --- | --- |
 | Its weight exceeded `MAX_FRAME_WEIGHT` | The envelope of a large message carries the attachment. |
-| A recovery sent it, on another node or in a later proposal of the same one | It has `is_relayed`. An acceptor that has missed the original Accept first hashes the stored objects that the new values add. That includes the sender's own replica. |
+| A recovery sent it, on another node or in a later proposal of the same one | It has `is_relayed`. An acceptor that has missed the original Accept first hashes its copies of the transaction's `attached_oids`. That includes the sender's own replica. |
 | A delegate sent it, and the `Delegate` message with the attachment was lost or late | The same, unless the `Delegate` message has arrived. |
 
 The first analysis missed the third row. A damaged object is recorded, which prevents the vote until its repair.
@@ -17,33 +17,29 @@ The first analysis missed the third row. A damaged object is recorded, which pre
 | Option | Result |
 | --- | --- |
 | Replicate the pack of a large transaction like a large pack | Not built. The pack is stored before the weight of the transaction is known. |
-| Store the manifest with the vote | Not built. It is exact, but enlarges each vote, promise and barrier reply of every push. |
-| Keep the attachment in memory, for a second coordinator to forward | Not built. A restart loses it, and an undecided transaction must complete, so the traversal would still be needed. |
+| Keep the attachment in memory, for a second coordinator to forward | Not built. A restart loses it, and an undecided transaction must complete, so another method would still be needed. |
 | Verify before each vote without an attachment | Not built. It delays every delegated push, and reads each large push again. |
 | Detect a relayed Accept by the proposers of its ballot and transaction | Not built. It needs no field, but misses a node that recovers its own transaction. |
-| Verify the objects that the new values add, for a marked Accept only | Chosen. |
-
-The traversal ends at the history of the old values and of `list_common_tips`, so a new branch does not read the whole history.
+| Traverse and verify what the new values add, for a marked Accept only | Built first, in b8b5f6d7. To bound the traversal, it skipped what the old values or the default branch reach, so B250's own scenario, a second push of `main`'s commit, still committed with one intact copy. It also read a whole large push while reads of its refs waited. |
+| List the pack's object ids in the transaction, and verify those for a marked Accept only | Chosen in the review (by a model). It is exact, and the size of a small pack bounds its work. |
 
 ## Cost
 
-These follow from the code, and are not timed. Both new fields are added fields, which take no byte at their defaults. An ordinary push sets and tests one flag.
+These follow from the code, and are not timed. A transaction grows by 21 bytes per SHA-1 object of its pack, about 100 for a one-file commit, in each vote, promise and barrier reply.
 A delegated push also appends its id to a queue of at most 1,024. Neither gets a further message, lookup or read.
 
-A replica that has missed the original Accept, or has restarted since, reads all that the push adds. Meanwhile the transaction stays undecided if it needs that vote,
-and blocks the reads of its refs. For a large push, or a new ref far from the default branch, that time is proportional to the added history.
+A replica that has missed the original Accept, or has restarted since, reads and hashes the listed objects before its vote.
 
 ## Limits
 
-- A relayed vote does not verify an object that the pack had although the old values or the common tips reach it, unless a new commit adds it again.
-  It is treated like an object that the push only links to: an earlier push has brought it, and the scrub verifies it.
-- Cluster version 6 sends neither field, and keeps the bug.
+- A large pack is not listed. Three replicas have inserted it, and verified its duplicates, before its transaction starts.
+- Cluster version 6 sends none of the fields, and keeps the bug.
 
 ## Tests
 
 | Test | Covers |
 | --- | --- |
 | `attachment_of_a_large_transaction_replaces_a_damaged_duplicate` | 16,385 refs |
-| `second_coordinator_commits_only_with_three_intact_copies` | A recovery |
+| `second_coordinator_commits_only_with_three_intact_copies` | A recovery, also of a commit that `main` reaches |
 | `delegate_commits_only_with_three_intact_copies` | A lost `Delegate` message |
-| The closure check of the protocol simulation, with the mutation `relayed-accept-skips-verification` | Each vote for a new value follows its attachment or a verification. |
+| The closure check of the protocol simulation, with the mutation `relayed-accept-skips-verification` | Each vote for attached objects follows its attachment or a verification. |

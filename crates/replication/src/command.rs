@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use refquorum_types::RefName;
+use refquorum_types::{ObjectId, RefName};
 
 use crate::name_index::NameMap;
 use crate::{Registers, Transaction, TransactionId, Value, Write};
@@ -39,6 +39,8 @@ pub struct UpdateRequest {
     pub max_import_size: Option<usize>,
     /// Opaque bytes that travel with the Accept: the new objects, if they are small.
     pub attachment: Bytes,
+    /// See [`Transaction::attached_oids`].
+    pub attached_oids: Vec<ObjectId>,
     /// The result of [`Self::build_transaction`], if the update may commit only as that transaction.
     /// Whoever knows it can learn the outcome from [`Replica::start_settlement`](crate::Replica::start_settlement).
     pub fixed_transaction: Option<Arc<Transaction>>,
@@ -107,7 +109,8 @@ impl UpdateRequest {
         let build_write =
             |command: &Command| Write { name: command.name.clone(), value: command.new.clone() };
         let writes = self.commands.iter().map(build_write).collect();
-        Transaction::new(id, writes, self.removes_descendants, registers)
+        let attached_oids = self.attached_oids.clone();
+        Transaction { attached_oids, ..Transaction::new(id, writes, self.removes_descendants, registers) }
     }
 
     /// Returns the commands that fail against `registers`, by index. A failure may be reported to a

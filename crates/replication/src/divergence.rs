@@ -257,6 +257,7 @@ impl<H: Host> Replica<H> {
         values.extend(deleted_names.iter().map(|name| (name.clone(), None)));
 
         let transaction = Transaction {
+            attached_oids: Vec::new(),
             id: self.allocate_transaction_id(),
             version: ((max_version >> ERA_SHIFT) + 1) << ERA_SHIFT,
             writes: values.into_iter().map(|(name, value)| Write { name, value }).collect(),

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AcceptTime, BallotClock, Divergence, Message, ReadError, Registers, ReplacedValue, Sequence,
-    StoredRegister, TransactionId, UpdateOutcome, Value, VerificationRequest, Vote,
+    StoredRegister, Transaction, TransactionId, UpdateOutcome, Value, Vote,
 };
 
 /// Time since an arbitrary origin.
@@ -154,9 +154,9 @@ pub trait Host {
     /// calls [`Replica::handle_fetch_end`](crate::Replica::handle_fetch_end), with the objects pinned.
     fn fetch_objects(&mut self, request: FetchRequest);
 
-    /// Verifies the content of stored objects, and makes [`Self::touch_objects`] false for what reaches a damaged one.
+    /// Verifies the stored `attached_oids`, and makes [`Self::touch_objects`] false for what reaches a damaged one.
     /// The host then calls [`Replica::handle_verification_end`](crate::Replica::handle_verification_end).
-    fn verify_objects(&mut self, request: VerificationRequest);
+    fn verify_objects(&mut self, transaction: Arc<Transaction>);
 
     /// Called when the replica learns of a committed change of `name` that it may be unable to apply for a long time.
     fn report_unapplied_change(&mut self, _name: &RefName) {}

@@ -54,5 +54,4 @@ pub use seat_copy::SeatCopy;
 pub use settings::Settings;
 pub use size_limit::{compute_max_data_size, estimate_size};
 pub use transaction::{Transaction, TransactionId, Write};
-pub use verification::VerificationRequest;
 pub use weight::MAX_SMALL_WEIGHT;

@@ -15,6 +15,7 @@ use crate::{Ballot, Priority, Registers, Timestamp, Transaction, TransactionId, 
 /// Increases in order of arrival.
 pub(crate) type ProposalId = u64;
 
+#[expect(clippy::large_enum_variant, reason = "each proposal is boxed, and most are updates")]
 pub(crate) enum Goal<T> {
     /// Commit a caller's commands. `has_barrier` is set once a read has made a rejection final.
     Update { token: T, request: UpdateRequest, has_barrier: bool },

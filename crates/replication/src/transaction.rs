@@ -36,6 +36,9 @@ pub struct Transaction {
     pub read_set: Vec<(RefName, u64)>,
     /// Drops the live descendants of the written names as well.
     pub removes_descendants: bool,
+    /// The objects in the attachment of its Accept. A replica that votes without that attachment verifies its copies.
+    #[serde(with = "refquorum_types::added_field")]
+    pub attached_oids: Vec<ObjectId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,7 +72,7 @@ impl Transaction {
         read_set.sort_unstable();
         read_set.dedup();
         let version = read_set.iter().map(|(_, version)| *version).max().unwrap_or(0) + 1;
-        Self { id, version, writes, read_set, removes_descendants }
+        Self { id, version, writes, read_set, removes_descendants, attached_oids: Vec::new() }
     }
 
     pub fn iterate_names(&self) -> impl Iterator<Item = &RefName> {

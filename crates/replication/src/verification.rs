@@ -4,22 +4,12 @@
 //! that pack. See `journal/bugs/b273-vote-without-attachment.md`.
 
 use std::collections::{BTreeSet, VecDeque};
-
-use refquorum_types::ObjectId;
+use std::sync::Arc;
 
 use crate::{Host, Replica, Transaction, TransactionId};
 
 /// A transaction that is evicted before its vote is verified again.
 const MAX_VERIFIED_ID_COUNT: usize = 1024;
-
-/// Asks the host to verify the stored objects that `wants` reach and `haves` do not.
-#[derive(Clone, Debug)]
-pub struct VerificationRequest {
-    pub transaction: TransactionId,
-    pub wants: Vec<ObjectId>,
-    /// The local values of the refs that move to `wants`.
-    pub haves: Vec<ObjectId>,
-}
 
 #[derive(Default)]
 pub(crate) struct Verifications {
@@ -42,11 +32,11 @@ impl Verifications {
 }
 
 impl<H: Host> Replica<H> {
-    /// Ends a call of [`Host::verify_objects`]. Unless `is_intact`, the vote needs another verification.
-    pub fn handle_verification_end(&mut self, id: TransactionId, is_intact: bool) {
+    /// Ends a call of [`Host::verify_objects`]. Unless `has_succeeded`, the vote needs another verification.
+    pub fn handle_verification_end(&mut self, id: TransactionId, has_succeeded: bool) {
         self.run_step(|replica| {
             replica.verifications.running_ids.remove(&id);
-            if is_intact {
+            if has_succeeded {
                 replica.verifications.mark_verified(id);
             }
             if replica.pending.by_id.get(&id).is_some_and(|pending| pending.open_accept.is_some()) {
@@ -57,20 +47,15 @@ impl<H: Host> Replica<H> {
 
     /// Returns whether the open Accept of the ready `transaction` must not be answered yet. If so, a verification is
     /// running afterwards, unless the transaction has committed without this replica's vote.
-    pub(crate) fn require_verification(&mut self, transaction: &Transaction) -> bool {
+    pub(crate) fn require_verification(&mut self, transaction: &Arc<Transaction>) -> bool {
         let (id, pending) = (transaction.id, &self.pending.by_id[&transaction.id]);
-        if self.verifications.verified_ids.iter().rev().any(|other| *other == id) {
-            return false;
-        }
-        let (mut wants, mut haves) =
-            (transaction.collect_oids(), self.collect_local_oids(transaction.iterate_names()));
-        haves.sort_unstable();
-        wants.retain(|oid| haves.binary_search(oid).is_err());
-        if wants.is_empty() {
+        if transaction.attached_oids.is_empty()
+            || self.verifications.verified_ids.iter().rev().any(|other| *other == id)
+        {
             return false;
         }
         if !pending.is_committed && self.verifications.running_ids.insert(id) {
-            self.host.verify_objects(VerificationRequest { transaction: id, wants, haves });
+            self.host.verify_objects(transaction.clone());
         }
         true
     }

@@ -23,7 +23,9 @@ pub(crate) fn sum_name_weights<'a>(names: impl IntoIterator<Item = &'a RefName>)
 impl Transaction {
     pub fn compute_weight(&self) -> usize {
         let write_weights = self.writes.iter().map(|write| compute_weight(&write.name, write.value.as_ref()));
-        write_weights.sum::<usize>() + sum_name_weights(self.read_set.iter().map(|(name, _)| name))
+        write_weights.sum::<usize>()
+            + sum_name_weights(self.read_set.iter().map(|(name, _)| name))
+            + size_of_val(&self.attached_oids[..]) / BYTES_PER_WEIGHT
     }
 }
 

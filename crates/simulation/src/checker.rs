@@ -38,6 +38,7 @@ impl std::error::Error for Violation {}
 pub type OperationId = usize;
 
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "a schedule has few operations")]
 pub(crate) enum Input {
     Read(Selector),
     Update(UpdateRequest),

@@ -3,13 +3,14 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
 use refquorum_replication::{
-    BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence, Timestamp,
-    TransactionId, UpdateOutcome, Value, VerificationRequest,
+    BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence, Timestamp, Transaction,
+    TransactionId, UpdateOutcome, Value,
 };
 use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId, RefName};
 
@@ -25,7 +26,7 @@ pub(crate) enum Effect {
     },
     /// The replica has voted without the new or the replaced values of a transaction.
     VoteWithoutObjects,
-    /// The replica has voted for new values, and has neither received their attachment nor verified them.
+    /// The replica has voted for attached objects, and has neither received their attachment nor verified them.
     VoteWithoutVerification,
     Sync(LogPosition),
     Fetch(FetchRequest),
@@ -137,21 +138,17 @@ impl Host for SimulatedHost {
         self.queue_effect(Effect::Append { have_registers_changed: digest.is_some() });
         let mut machine = self.machine.borrow_mut();
         let is_import = machine.find_voting_seat().is_none();
-        let (mut required_objects, mut changed_objects, mut changed_names) = (0, 0, Vec::new());
+        let (mut required_objects, mut changed_names) = (0, Vec::new());
         for record in records.iter().filter(|_| !is_import) {
             match record {
-                Record::Register { name, new, .. } => {
-                    changed_names.push(name);
-                    changed_objects |= build_object_set(new.as_ref().and_then(|new| new.register.get_oid()));
-                }
+                Record::Register { name, .. } => changed_names.push(name),
                 Record::Vote { vote: Some(vote), .. } => {
                     let names = vote.transaction.iterate_names().filter(|name| !changed_names.contains(name));
                     let old_oids =
                         names.filter_map(|name| machine.disk.current.registers.get(name)?.register.get_oid());
-                    let (id, old_objects) = (vote.transaction.id, build_object_set(old_oids));
-                    let new_objects = build_object_set(vote.transaction.collect_oids());
-                    required_objects |= old_objects | new_objects;
-                    if new_objects & !(old_objects | changed_objects) != 0
+                    required_objects |= build_object_set(old_oids.chain(vote.transaction.collect_oids()));
+                    let id = vote.transaction.id;
+                    if !vote.transaction.attached_oids.is_empty()
                         && id.proposer != self.ballot_clock.get_proposer()
                         && !machine.verified_ids.contains(&id)
                     {
@@ -209,8 +206,8 @@ impl Host for SimulatedHost {
         self.queue_effect(Effect::Fetch(request));
     }
 
-    fn verify_objects(&mut self, request: VerificationRequest) {
-        self.queue_effect(Effect::Verify(request.transaction));
+    fn verify_objects(&mut self, transaction: Arc<Transaction>) {
+        self.queue_effect(Effect::Verify(transaction.id));
     }
 
     fn complete_read(&mut self, token: OperationId, result: Result<Registers, ReadError>) {

@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use refquorum_replication::{
     Command, Guard, Host, Priority, Selector, Transaction, TransactionId, UpdateRequest, Value,
 };
-use refquorum_types::RefName;
+use refquorum_types::{ObjectId, RefName};
 
 use crate::checker::Input;
 use crate::model::{NAMES, ROOT_NAME};
@@ -65,6 +65,10 @@ impl Attachment {
     }
 }
 
+fn list_new_oids(request: &UpdateRequest) -> Vec<ObjectId> {
+    request.commands.iter().filter_map(|command| command.new.as_ref()?.get_oid()).collect()
+}
+
 impl Simulation {
     /// Starts an update at `node`. Its new objects travel with the Accept if `attaches_objects` is set.
     pub fn start_update(
@@ -75,8 +79,7 @@ impl Simulation {
     ) -> OperationId {
         let id = self.checker.start_operation(node, Input::Update(request.clone()), self.now);
         trace!(self, "n{node} starts update {id}: {request:?}");
-        let oids = request.commands.iter().filter_map(|command| command.new.as_ref()?.get_oid());
-        let objects = build_object_set(oids);
+        let objects = build_object_set(list_new_oids(&request));
         self.nodes[node].pin_objects(PinOwner::Update(id), self.graph.compute_closure(objects));
         let objects = if attaches_objects { objects } else { 0 };
         request.attachment = Attachment { operation_id: id, objects }.encode_bytes();
@@ -92,7 +95,9 @@ impl Simulation {
             Command { name: RefName::from_trusted(name), expected, new }
         };
         let commands = names.iter().map(build_command).collect();
-        self.start_update(node, UpdateRequest { commands, ..UpdateRequest::default() }, true)
+        let mut request = UpdateRequest { commands, ..UpdateRequest::default() };
+        request.attached_oids = list_new_oids(&request);
+        self.start_update(node, request, true)
     }
 
     /// Starts an exclusive write of the register that holds the repository's name.
@@ -223,10 +228,14 @@ impl Simulation {
         }
         let guard = Guard { name: RefName::from_trusted(ROOT_NAME), expected: get_expected(self, ROOT_NAME) };
         let mut request = UpdateRequest { commands, guard: Some(guard), ..UpdateRequest::default() };
-        if self.random.random_bool(0.4) {
+        let is_fixed = self.random.random_bool(0.4);
+        let attaches_objects = self.random.random_bool(workload.attachment_probability);
+        if attaches_objects {
+            request.attached_oids = list_new_oids(&request);
+        }
+        if is_fixed {
             self.fix_transaction(node, &mut request);
         }
-        let attaches_objects = self.random.random_bool(workload.attachment_probability);
         self.start_update(node, request, attaches_objects);
     }
 }

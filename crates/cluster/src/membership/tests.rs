@@ -205,6 +205,7 @@ async fn reversion_discards_the_votes_that_have_read_the_reverted_version() {
             writes: vec![Write { name: name.clone(), value: None }],
             read_set: vec![(name.clone(), 1)],
             removes_descendants: false,
+            attached_oids: Vec::new(),
         };
         votes.push(Vote {
             ballot: Ballot { epoch: Epoch::default(), round: 1, proposer: 1 },

@@ -448,8 +448,8 @@ impl ReplicaHost {
             Effect::Fetch(request) => {
                 drop(self.context.spawn_task(self.clone().run_fetch(handle.clone(), request)))
             }
-            Effect::Verify(request) => {
-                drop(self.context.spawn_task(self.clone().run_verification(handle.clone(), request)))
+            Effect::Verify(transaction) => {
+                drop(self.context.spawn_task(self.clone().run_verification(handle.clone(), transaction)))
             }
             // A send fails if the client has disconnected.
             Effect::CompleteRead(sender, result) => drop(sender.send(result)),

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use refquorum_replication::{
     AcceptTime, BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence,
-    StoredState, Timestamp, UpdateOutcome, Value, VerificationRequest,
+    StoredState, Timestamp, Transaction, UpdateOutcome, Value,
 };
 use refquorum_storage::{ObjectStore, SpaceUse};
 use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId, RefName, RepositoryId, SEAT_COUNT};
@@ -33,7 +33,7 @@ pub(super) type ReadSender = oneshot::Sender<Result<Registers, ReadError>>;
 pub(super) enum Effect {
     Send { peers: SmallVec<[NodeId; SEAT_COUNT]>, epoch: Epoch, message: Message, attachment: Bytes },
     Fetch(FetchRequest),
-    Verify(VerificationRequest),
+    Verify(Arc<Transaction>),
     CompleteRead(ReadSender, Result<Registers, ReadError>),
     CompleteUpdate(oneshot::Sender<UpdateOutcome>, UpdateOutcome),
     CompleteCall(Box<dyn FnOnce() + Send>),
@@ -267,8 +267,8 @@ impl Host for NodeHost {
         self.effects.push(Effect::Fetch(request));
     }
 
-    fn verify_objects(&mut self, request: VerificationRequest) {
-        self.effects.push(Effect::Verify(request));
+    fn verify_objects(&mut self, transaction: Arc<Transaction>) {
+        self.effects.push(Effect::Verify(transaction));
     }
 
     fn complete_read(&mut self, token: Self::ReadToken, result: Result<Registers, ReadError>) {

@@ -33,8 +33,8 @@ use history_prefix::HistoryPrefix;
 use inventory::{Inventory, WorkBudget};
 use objects::{ObjectList, list_objects};
 pub use peer::{
-    HistoryNode, SpooledEntries, SpooledPeerPack, charge_peer_pack, list_history, list_new_objects,
-    read_peer_pack, write_peer_pack, write_scanned_peer_pack,
+    HistoryNode, SpooledEntries, SpooledPeerPack, charge_peer_pack, list_history, read_peer_pack,
+    write_peer_pack, write_scanned_peer_pack,
 };
 use refquorum_types::ObjectId;
 pub(crate) use sharing::{SharedPack, find_shared_pack, write_shared_pack};

@@ -86,22 +86,6 @@ pub fn list_history(
     Ok(nodes)
 }
 
-/// Lists what `wants` reach and `haves` do not, and possibly trees and blobs of older commits that `wants` use again.
-/// Unknown haves are ignored; the caller pins both lists.
-pub fn list_new_objects(
-    reader: &ObjectReader<'_>,
-    wants: &[ObjectId],
-    haves: &[ObjectId],
-) -> Result<Vec<ObjectId>> {
-    let specification = PackSpecification {
-        wants: look_up_wants(reader, wants, |_| None)?,
-        haves: look_up_haves(reader, haves)?,
-        ..PackSpecification::default()
-    };
-    let list = list_objects(reader, &specification, None, &mut || Ok(()))?;
-    Ok(list.objects.iter().map(|object| object.oid).collect())
-}
-
 /// Writes a peer pack of what `wants` reach and `haves` do not. Unknown haves are ignored; the caller pins
 /// both lists. With `has_exact_boundary`, the history of `haves` is not read, so only they end the walk.
 pub fn write_peer_pack(

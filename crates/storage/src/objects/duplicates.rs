@@ -85,20 +85,18 @@ impl<'a> DuplicateVerifier<'a> {
 }
 
 impl ObjectStore {
-    /// Verifies the hashes of the pinned `oids`, for a vote without their pack. Records the damaged objects, and returns
-    /// whether all are present and intact. Blocks.
-    pub fn verify_objects(&self, oids: &[ObjectId]) -> io::Result<bool> {
-        let (cache, mut are_intact) = (ObjectCache::new(OBJECT_CACHE_BYTES), true);
+    /// Like [`Self::verify_duplicates`], for a replica that has only the `oids` of the pack. Blocks.
+    pub fn verify_objects(&self, oids: &[ObjectId]) -> io::Result<()> {
+        let (_pin, cache) = (self.register_pin(oids.into()), ObjectCache::new(OBJECT_CACHE_BYTES));
         for oid in oids {
-            let Some(entry) = self.find_entry(oid)? else { return Ok(false) };
             // The second check repeats the lookup, because a compaction may have moved `entry`.
-            if self.compute_stored_hash(&entry, &cache)? != Some(*oid)
+            if let Some(entry) = self.find_entry(oid)?
+                && self.compute_stored_hash(&entry, &cache)? != Some(*oid)
                 && !self.list_unreadable_entries(oid)?.is_empty()
             {
                 self.engine.record_damage(&self.repository, Damage::Object(*oid));
-                are_intact = false;
             }
         }
-        Ok(are_intact)
+        Ok(())
     }
 }

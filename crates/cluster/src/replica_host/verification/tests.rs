@@ -5,12 +5,12 @@ use refquorum_replication::{Ballot, Command, Message, TransactionId, UpdateReque
 use refquorum_storage::Pin;
 use refquorum_types::{NodeId, ObjectFormat, ObjectId, QUORUM_SIZE, RefName, RefTarget};
 
-use crate::Repository;
 use crate::replica_host::Event;
 use crate::test_node::{TestNode, wait_until};
+use crate::{RefUpdate, Repository};
 
-/// Stores a commit of one blob. With `is_damaged`, the last byte of the blob's stream is inverted.
-fn insert_commit(replica: &Repository, is_damaged: bool) -> (ObjectId, Pin) {
+/// Stores a commit of one blob, and returns the commit, tree and blob. With `is_damaged`, the last byte of the blob's stream is inverted.
+fn insert_commit(replica: &Repository, is_damaged: bool) -> ([ObjectId; 3], Pin) {
     let mut writer = PackWriter::new(ObjectFormat::Sha1);
     let mut add_object = |kind, data: &[u8]| {
         writer.add_object(kind, data);
@@ -29,26 +29,33 @@ fn insert_commit(replica: &Repository, is_damaged: bool) -> (ObjectId, Pin) {
         data[(entry.offset + entry.header.compressed_size - 1) as usize] ^= 0xff;
         pack.data = PackData::Memory(data.into());
     }
-    (commit_oid, replica.handle.objects.insert_pack(pack).unwrap())
+    ([commit_oid, tree_oid, blob_oid], replica.handle.objects.insert_pack(pack).unwrap())
 }
 
 /// Only the first replica receives a push, by the result of `build_message`, and its coordinator sends nothing more.
-/// The four others have its commit already, with undetected damage in the blob.
-async fn check_relayed_push(build_message: impl FnOnce(NodeId, Vote) -> Message) {
+/// The four others have its commit already, with undetected damage in the blob. With `is_reachable`, the default branch
+/// points to that commit.
+async fn check_relayed_push(is_reachable: bool, build_message: impl FnOnce(NodeId, Vote) -> Message) {
     let nodes = TestNode::start_cluster().await;
     let replicas = TestNode::create_repository(&nodes).await;
-    let (oid, _pin) = insert_commit(&replicas[0], false);
+    let (oids @ [oid, ..], _pin) = insert_commit(&replicas[0], false);
     let _pins: Vec<_> = replicas[1..].iter().map(|replica| insert_commit(replica, true)).collect();
+    if is_reachable {
+        let update =
+            RefUpdate { name: RefName::from_trusted("refs/heads/main"), old_oid: None, new_oid: Some(oid) };
+        let writer = TestNode::build_writer();
+        assert_eq!(replicas[0].update_refs(&writer, &[update], true, None).await.unwrap(), [Ok(())]);
+    }
 
     let Repository { repositories, handle, .. } = &replicas[0];
-    let (context, name) = (&repositories.context, RefName::from_trusted("refs/heads/main"));
+    let (context, name) = (&repositories.context, RefName::from_trusted("refs/heads/side"));
     let commands = vec![Command {
         name: name.clone(),
         expected: None,
         new: Some(Value::Object(RefTarget { oid, peeled: None })),
     }];
     let id = TransactionId { proposer: 1, counter: 1 };
-    let request = UpdateRequest { commands, ..UpdateRequest::default() };
+    let request = UpdateRequest { commands, attached_oids: oids.into(), ..UpdateRequest::default() };
     let transaction = Arc::new(request.build_transaction(id, &handle.get_registers()));
     let epoch = context.membership.get_voting_group(handle.id.group).unwrap().epoch;
     let ballot = Ballot { epoch, round: context.ballot_clock.get_round() + 1, proposer: id.proposer };
@@ -65,23 +72,23 @@ async fn check_relayed_push(build_message: impl FnOnce(NodeId, Vote) -> Message)
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn second_coordinator_commits_only_with_three_intact_copies() {
-    check_relayed_push(|_, vote| Message::Accept { vote, broadcast: false, is_relayed: false }).await;
+    for is_reachable in [false, true] {
+        check_relayed_push(is_reachable, |_, vote| Message::Accept {
+            vote,
+            broadcast: false,
+            is_relayed: false,
+        })
+        .await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn delegate_commits_only_with_three_intact_copies() {
-    check_relayed_push(|delegate, vote| Message::Delegate { delegate, transaction: vote.transaction }).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn verifies_only_the_objects_that_no_have_reaches() {
-    let nodes = TestNode::start_cluster().await;
-    let replica = TestNode::create_repository(&nodes).await.remove(0);
-    let (oid, _pin) = insert_commit(&replica, true);
-    for (haves, expected) in [(&[oid][..], true), (&[], false)] {
-        let actual =
-            replica.repositories.replicas.verify_new_objects(&replica.handle, &[oid], haves).unwrap();
-        assert_eq!(actual, expected, "haves={haves:?}");
-        assert_eq!(replica.handle.objects.has_damaged_objects(), !expected, "haves={haves:?}");
+    for is_reachable in [false, true] {
+        check_relayed_push(is_reachable, |delegate, vote| Message::Delegate {
+            delegate,
+            transaction: vote.transaction,
+        })
+        .await;
     }
 }

@@ -159,6 +159,7 @@ mod tests {
                 writes: vec![Write { name: RefName::from_trusted(name), value: None }],
                 read_set: Vec::new(),
                 removes_descendants: false,
+                attached_oids: Vec::new(),
             });
             let ballot = Ballot { epoch: Epoch(1), round: 1, proposer: 0 };
             let votes = vec![Vote { ballot, transaction, accept_time: None }];

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use refquorum_replication::{Guard, Rejection, TransactionId, UpdateOutcome};
+use refquorum_types::ClusterVersion;
 
 use super::Update;
 use super::large_updates::UpdatePermit;
@@ -82,6 +83,9 @@ impl Update<'_> {
         commands.extend(permit.build_release_command());
         let mut request = snapshot.build_request(commands);
         request.update.attachment = self.stored_pack.attachment.clone();
+        if context.has_version(ClusterVersion::V7) {
+            request.update.attached_oids = self.stored_pack.attached_oids.clone();
+        }
         // Concurrent updates can take the exported repository above the threshold, but not above `max_refs_size`.
         request.update.max_import_size =
             self.writer.is_import.then_some(context.config.limits.max_refs_size as usize);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashSet;
-use refquorum_git::{Error as GitError, IncompletePack, PackData};
+use refquorum_git::{Error as GitError, IncompletePack, IndexedPack, PackData};
 use refquorum_storage::{Pin, SpaceUse, get_stored_size};
 use refquorum_types::{NodeId, ObjectId};
 
@@ -31,8 +31,15 @@ pub(super) struct StoredPack {
     pub checked_size_limit: Option<u64>,
     /// The stored objects on which `attachment` depends.
     prerequisites: Vec<ObjectId>,
-    attached_oids: HashSet<ObjectId>,
+    /// The objects in `attachment`, sorted.
+    pub attached_oids: Vec<ObjectId>,
     pushed_pack: Option<Arc<PushedPack>>,
+}
+
+pub(super) fn list_sorted_oids(pack: &IndexedPack) -> Vec<ObjectId> {
+    let mut oids: Vec<_> = pack.manifest.entries.iter().map(|entry| entry.oid).collect();
+    oids.sort_unstable();
+    oids
 }
 
 impl ConfirmedRepository {
@@ -53,8 +60,7 @@ impl ConfirmedRepository {
             if pack.manifest.entries.is_empty() { Some(Bytes::new()) } else { encode_attachment(&pack) };
         let prerequisites =
             attachment.as_ref().map_or_else(Vec::new, |_| pack.manifest.prerequisites.clone());
-        let attached_entries = if attachment.is_some() { &pack.manifest.entries[..] } else { &[] };
-        let attached_oids = attached_entries.iter().map(|entry| entry.oid).collect();
+        let attached_oids = attachment.as_ref().map_or_else(Vec::new, |_| list_sorted_oids(&pack));
         let offer_pack = || self.repositories.transfer.offer_pushed_pack(&self.handle.id, &pack, new_oids);
         let pushed_pack = attachment.is_none().then(offer_pack).transpose()?;
         let max_stored_size = self.get_settings().max_stored_size;
@@ -157,7 +163,7 @@ impl Update<'_> {
         let repository = self.repository;
         // Objects that came with an earlier request may be on this replica only.
         let mut stored_oids = self.list_oids(|command| &command.new);
-        stored_oids.retain(|oid| !self.stored_pack.attached_oids.contains(oid));
+        stored_oids.retain(|oid| self.stored_pack.attached_oids.binary_search(oid).is_err());
         if !self.commands.is_empty() {
             stored_oids.append(&mut self.stored_pack.prerequisites);
         }
