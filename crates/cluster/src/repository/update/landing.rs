@@ -77,7 +77,7 @@ impl ConfirmedRepository {
         if let Err(error) = &update.results[0] {
             return Ok(Err(error.clone()));
         }
-        let mut unreplicated_oids = Vec::from_iter(update.stored_pack.attached_oids.drain());
+        let mut unreplicated_oids = update.stored_pack.attached_oids.clone();
         if needs_majority || update.stored_pack.pushed_pack.is_some() {
             update.replicate_values().await?;
             unreplicated_oids.clear();
