@@ -170,6 +170,10 @@ async fn push_change(remote: Remote<'_>, body: &[u8]) -> Result<(), Failure> {
     let ((mut connection, _permit), host) =
         (remote.pool.open_connection().await?, &remote.pool.endpoint.host);
     get_body(connection.exchange_request(host, &remote.build_advertisement_request()).await?, 200)?;
+    let mut connection = match connection.into_idle() {
+        Some(connection) => connection,
+        None => remote.pool.endpoint.open_connection().await?,
+    };
     let response = connection.exchange_request(host, &remote.build_push_request(body)).await?;
     convert_outcome(parse_push_response(response.status, response.body, 1)?, true)
 }

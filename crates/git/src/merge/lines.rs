@@ -15,21 +15,35 @@ fn is_mergeable(text: &[u8]) -> bool {
     !is_binary(text) && memchr::memchr_iter(b'\n', text).count() <= MAX_LINE_COUNT
 }
 
+/// Returns whether at most `line_count` lines of the base are between two of the sorted `hunks` of different sides.
+fn has_close_hunks(hunks: &[(usize, Hunk)], line_count: u32) -> bool {
+    hunks.array_windows().any(|[(side, hunk), (next_side, next_hunk)]| {
+        side != next_side && next_hunk.before.start <= hunk.before.end + line_count
+    })
+}
+
 /// Returns `None` for a conflict: different edits of the same or adjacent lines.
 pub(super) fn merge_lines(texts @ [base, ours, theirs]: [&[u8]; 3]) -> Option<Vec<u8>> {
     if !texts.into_iter().all(is_mergeable) {
         return None;
     }
-    let (mut input, mut hunks) = (InternedInput::default(), Vec::<(usize, Hunk)>::new());
+    let (mut input, mut hunks, mut rematched_count) =
+        (InternedInput::default(), Vec::<(usize, Hunk)>::new(), 0);
     input.update_before(split_lines(base));
     let sides = [(0, ours), (1, theirs)].map(|(side, text)| {
         input.update_after(split_lines(text));
         let mut diff = Diff::compute(Algorithm::Histogram, &input);
+        let removal_count = diff.count_removals();
         diff.postprocess_no_heuristic(&input);
+        rematched_count += removal_count.saturating_sub(diff.count_removals());
         hunks.extend(diff.hunks().map(|hunk| (side, hunk)));
         std::mem::take(&mut input.after)
     });
     hunks.sort_by_key(|(_, hunk)| hunk.before.start);
+    // Recent versions of Git match the lines of a shifted hunk again. In older ones, those lines stay in the hunk.
+    if rematched_count > 0 && has_close_hunks(&hunks, rematched_count) {
+        return None;
+    }
 
     // The lines of the base and of each side that precede these indexes are merged.
     let (mut base_end, mut side_ends) = (0, [0; 2]);

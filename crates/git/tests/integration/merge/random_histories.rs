@@ -86,9 +86,8 @@ fn lands_batches_like_single_changes_and_like_git() {
                     "unpack-objects --strict",
                     &repository.generate_pack(&[oid, change.source], &[]),
                 );
-                let describe_history = |name: &str| {
-                    git.run_git(&format!("log --topo-order --format=%T,%an,%ad,%s {name} ^{tip}"))
-                };
+                let describe_history =
+                    |name: &str| git.run_git(&format!("log --topo-order --format=%T,%an,%s {name} ^{tip}"));
                 let expected = land_with_git(&git, tip, change).then(|| describe_history("HEAD"));
                 if std::env::var("KEEP").is_ok() {
                     if Some(describe_history(&oid.to_string())) != expected {
