@@ -66,10 +66,10 @@ pub fn rewind_main(remote: &Remote, local: &GitRepository) {
 }
 
 #[test]
-fn collection_through_one_url_erases_a_secret_from_data_files_logs_and_base_packs() {
+fn collection_through_one_url_erases_a_secret_from_data_files_logs_and_snapshots() {
     let cluster = TestCluster::start_private(&[]);
     let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
-    // A clone of this many objects leaves a base pack.
+    // A clone of this many objects leaves a snapshot.
     for number in 0..4200 {
         std::fs::write(local.get_path().join(number.to_string()), number.to_string()).unwrap();
     }
@@ -80,10 +80,10 @@ fn collection_through_one_url_erases_a_secret_from_data_files_logs_and_base_pack
     // A replica that is behind would proxy the clone.
     remote.wait_until_converged(EAST_1);
     GitRepository::clone_remote(&["--no-checkout", "--depth=1", &remote.get_url(WEST_1)]);
-    let is_base_pack = |path: &PathBuf| {
+    let is_snapshot = |path: &PathBuf| {
         path.read_link().is_ok_and(|target| target.parent().is_some_and(|parent| parent.ends_with("spool")))
     };
-    assert!(secret.find_files(&cluster, WEST_1).iter().any(is_base_pack));
+    assert!(secret.find_files(&cluster, WEST_1).iter().any(is_snapshot));
     secret.wait_until_stored(&cluster, &NODES);
     rewind_main(&remote, &local);
 

@@ -70,6 +70,7 @@ mod rolling_upgrade;
 mod seat_copies;
 mod slow_peers;
 mod smart_http;
+mod snapshot_clones;
 mod stored_formats;
 mod system_faults;
 mod token_clocks;

@@ -36,7 +36,7 @@ fn read_entry(input: &mut &[u8]) -> Option<(EntryType, Vec<u8>)> {
     Some((entry_type, data))
 }
 
-/// Neither hashes nor keeps the trees and blobs, all of which precede the commit in a clone from a base pack.
+/// Neither hashes nor keeps the trees and blobs, which a server may send before the commit.
 fn find_whole_commit(mut pack: &[u8], commit: ObjectId) -> Option<()> {
     let mut entries = (0..read_pack_header(&mut pack).ok()?).map_while(|_| read_entry(&mut pack));
     let kind = ObjectKind::Commit;

@@ -10,7 +10,7 @@ use quick_cache::{OptionsBuilder, Weighter};
 use refquorum_types::{ObjectId, RepositoryId};
 
 use crate::Object;
-use crate::generate::{BasePackCache, BasePackOptions, CommitChanges, EntryVariant, LoadedEntry, SharedPack};
+use crate::generate::{CommitChanges, EntryVariant, LoadedEntry, SharedPack, SnapshotCache, SnapshotOptions};
 
 /// Approximate bytes of bookkeeping per item, in addition to the inline size of its key and value.
 const ITEM_OVERHEAD: usize = 96;
@@ -80,7 +80,7 @@ pub struct ObjectCache {
     /// Generated packs by the digest of their parameters. `None` marks a pack that is too large.
     pub(crate) packs: ByteCache<(CacheKey, ObjectId), Option<Arc<SharedPack>>>,
     pub(crate) max_shared_pack_size: usize,
-    pub(crate) base_packs: Option<BasePackCache>,
+    pub(crate) snapshots: Option<SnapshotCache>,
     /// A full clone of a smaller store is never generated from a scan.
     pub min_inventory_object_count: u64,
 }
@@ -94,32 +94,36 @@ impl ObjectCache {
             commit_changes: create_cache(10 * percent, MAX_SHARD_COUNT),
             packs: create_cache(10 * percent, 1),
             max_shared_pack_size: (5 * percent).min(MAX_SHARED_PACK_SIZE) as usize,
-            base_packs: None,
+            snapshots: None,
             min_inventory_object_count: MIN_INVENTORY_OBJECT_COUNT,
         }
     }
 
-    /// Also keeps the history of recently cloned branches in files.
-    pub fn enable_base_packs(self, options: BasePackOptions) -> Self {
-        Self { base_packs: (options.capacity_bytes > 0).then(|| BasePackCache::new(options)), ..self }
+    /// Also keeps the trees of recent depth-1 clones in files.
+    pub fn enable_snapshots(self, options: SnapshotOptions) -> Self {
+        Self { snapshots: (options.disk_capacity_bytes > 0).then(|| SnapshotCache::new(options)), ..self }
     }
 
-    /// Deletes the base packs that no clone has used for `max_idle_time`. Blocks on the file system.
-    pub fn remove_idle_base_packs(&self, max_idle_time: Duration) {
-        self.base_packs.iter().for_each(|base_packs| base_packs.remove_idle_packs(max_idle_time));
+    /// Deletes the snapshots that no clone has used for `max_idle_time`. Blocks on the file system.
+    pub fn remove_idle_snapshots(&self, max_idle_time: Duration) {
+        self.snapshots.iter().for_each(|snapshots| snapshots.remove_idle_snapshots(max_idle_time));
     }
 
     /// Drops everything that is cached for a repository. Blocks on the file system.
-    pub fn remove_repository(&self, key: CacheKey) {
+    pub fn remove_repository(&self, key: CacheKey) -> std::io::Result<()> {
         self.objects.retain(|item_key, _| item_key.0 != key);
         self.entries.retain(|item_key, _| item_key.0 != key);
         self.commit_changes.retain(|item_key, _| item_key.0 != key);
         self.packs.retain(|item_key, _| item_key.0 != key);
-        self.base_packs.iter().for_each(|base_packs| base_packs.remove_repository(key));
+        self.snapshots.iter().try_for_each(|snapshots| snapshots.erase_repository(key))
     }
 
-    pub fn get_base_pack_bytes(&self) -> u64 {
-        self.base_packs.as_ref().map_or(0, BasePackCache::get_size_bytes)
+    pub fn has_snapshots(&self) -> bool {
+        self.snapshots.as_ref().is_some_and(|snapshots| !snapshots.is_empty())
+    }
+
+    pub fn get_snapshot_bytes(&self) -> u64 {
+        self.snapshots.as_ref().map_or(0, SnapshotCache::get_disk_bytes)
     }
 
     pub fn get_size_bytes(&self) -> u64 {

@@ -40,7 +40,7 @@ pub use entry::{
 };
 pub use error::{Error, Result, SyntaxError};
 pub use generate::{
-    BasePackOptions, Filter, HistoryNode, PackOptions, SpooledEntries, SpooledPeerPack, charge_peer_pack,
+    Filter, HistoryNode, PackOptions, SnapshotOptions, SpooledEntries, SpooledPeerPack, charge_peer_pack,
     list_history, read_peer_pack, write_pack, write_peer_pack, write_scanned_peer_pack,
 };
 pub use ingest::{CheckLevel, IncompletePack, Limits, index_pack, try_index_pack};

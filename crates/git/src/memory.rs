@@ -26,6 +26,8 @@ const MAX_WAITING_COUNT: usize = 32;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
 /// A reservation grows by this and a sixteenth more than it needs, so that few charges take the lock.
 const MIN_GROWTH_SIZE: u64 = 8 << 10;
+const HEADROOM_DIVISOR: u64 = 3072;
+const MIN_HEADROOM_SIZE: u64 = 1 << 20;
 /// An object is in memory with its base, its delta, a compressed copy and its parsed links.
 const BUFFERS_PER_OBJECT: u64 = 6;
 /// A read of a delta then takes at most half of what large tasks may use.
@@ -194,6 +196,12 @@ impl Reservation {
         }
         self.grow_share(size, false)
             .inspect_err(|_| _ = self.charged_size.fetch_sub(byte_count as u64, Relaxed))
+    }
+
+    /// Takes a share of the budget for later charges, which cannot fail as long as they fit into it.
+    pub(crate) fn reserve_headroom(&self) -> Result<()> {
+        let headroom = (self.budget.capacity / HEADROOM_DIVISOR).max(MIN_HEADROOM_SIZE);
+        self.grow_share(self.charged_size.load(Relaxed) + headroom, false)
     }
 
     /// Charges bytes whose lifetime a client controls.

@@ -7,7 +7,7 @@ use futures_util::future::BoxFuture;
 use refquorum_cluster::Cluster;
 use refquorum_git::{MemoryBudget, Reservation, ShortagePolicy};
 use refquorum_transport::Body;
-use refquorum_transport::body::{BodyWriter, create_channel_body, create_full_body};
+use refquorum_transport::body::{BodyWriter, create_chunked_channel_body, create_full_body};
 use refquorum_types::RepositoryId;
 use tokio::sync::oneshot;
 
@@ -22,6 +22,7 @@ const MAX_BUFFERED_RESPONSE_SIZE: usize = 256 << 10;
 /// The memory of the output buffers of a task, and the additional memory of those of a stream.
 const TASK_BUFFER_SIZE: usize = 2 * MAX_BUFFERED_RESPONSE_SIZE;
 const STREAM_BUFFER_SIZE: usize = 512 << 10;
+const STREAM_CHUNK_SIZE: usize = 256 << 10;
 /// Input up to this size is parsed on the calling thread.
 const MAX_INLINE_INPUT_SIZE: usize = 32 << 10;
 
@@ -153,7 +154,7 @@ impl ResponseOutput<'_> {
         if let Some(sender) = self.sender.take() {
             match self.admit_stream() {
                 Ok(()) => {
-                    let (writer, body) = create_channel_body();
+                    let (writer, body) = create_chunked_channel_body(STREAM_CHUNK_SIZE);
                     // If the request was dropped, so is the body, and the next write fails.
                     drop(sender.send(Ok(body)));
                     self.writer.insert(writer).write_all(&std::mem::take(&mut self.buffer))?;

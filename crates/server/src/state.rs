@@ -14,6 +14,7 @@ use crate::budget::Budgets;
 use crate::connection::{ConnectionTable, Executors};
 use crate::hot_repositories::HotRepositories;
 use crate::metrics::Metrics;
+use crate::smart_http::clone_queue::CloneQueues;
 use crate::token::TokenAuthority;
 
 pub(crate) struct Server {
@@ -25,6 +26,7 @@ pub(crate) struct Server {
     pub hot_repositories: HotRepositories,
     pub budgets: Budgets,
     pub blocking_tasks: BlockingTasks,
+    pub clone_queues: CloneQueues,
     pub metrics: Metrics,
     pub shutdown: Shutdown,
 }

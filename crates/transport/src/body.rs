@@ -12,8 +12,8 @@ use tokio::sync::mpsc;
 
 /// Bytes that a [`BodyWriter`] collects before it sends a chunk.
 const CHUNK_LENGTH: usize = 64 * 1024;
-/// Chunks that a channel body buffers before its writer waits.
-const CHANNEL_CAPACITY: usize = 4;
+/// Bytes that a channel body buffers before its writer waits.
+const CHANNEL_SIZE: usize = 4 * CHUNK_LENGTH;
 
 pub type BodyError = Box<dyn std::error::Error + Send + Sync>;
 pub type Body = UnsyncBoxBody<Bytes, BodyError>;
@@ -39,8 +39,16 @@ where
 ///
 /// The body fails unless [`BodyWriter::finish`] is called, so a truncated body is never taken as complete.
 pub fn create_channel_body() -> (BodyWriter, Body) {
-    let (sender, receiver) = mpsc::channel(CHANNEL_CAPACITY);
-    (BodyWriter { sender, buffer: Vec::new() }, box_body(ChannelBody { receiver, is_finished: false }))
+    create_chunked_channel_body(CHUNK_LENGTH)
+}
+
+/// Like [`create_channel_body`], with chunks of `chunk_length` bytes. Each chunk can cost a wakeup of both threads.
+pub fn create_chunked_channel_body(chunk_length: usize) -> (BodyWriter, Body) {
+    let (sender, receiver) = mpsc::channel(CHANNEL_SIZE.div_ceil(chunk_length));
+    (
+        BodyWriter { sender, buffer: Vec::new(), chunk_length },
+        box_body(ChannelBody { receiver, is_finished: false }),
+    )
 }
 
 /// The blocking side of [`create_channel_body`]. Its methods panic on a thread that runs asynchronous tasks.
@@ -50,6 +58,7 @@ pub struct BodyWriter {
     /// `None` marks the end of the body.
     sender: mpsc::Sender<Option<Bytes>>,
     buffer: Vec<u8>,
+    chunk_length: usize,
 }
 
 impl BodyWriter {
@@ -67,10 +76,11 @@ impl BodyWriter {
 
 impl io::Write for BodyWriter {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
-        if self.buffer.len() == CHUNK_LENGTH {
+        if self.buffer.len() == self.chunk_length {
             self.flush()?;
+            self.buffer.reserve_exact(self.chunk_length);
         }
-        let length = data.len().min(CHUNK_LENGTH - self.buffer.len());
+        let length = data.len().min(self.chunk_length - self.buffer.len());
         self.buffer.extend_from_slice(&data[..length]);
         Ok(length)
     }

@@ -155,13 +155,13 @@ fn run_slow_clones(capabilities: &str) -> usize {
     refusal_count
 }
 
-/// Without `ofs-delta`, no clone can use a base pack, so each lists all objects.
+/// Without `ofs-delta`, no clone can use a snapshot, so each lists all objects.
 #[test]
 fn serves_small_requests_beside_more_clones_than_fit() {
     assert!(run_slow_clones("no-progress") > 0);
 }
 
 #[test]
-fn serves_all_clones_that_share_a_base_pack() {
+fn serves_all_clones_that_share_a_snapshot() {
     assert_eq!(run_slow_clones("ofs-delta"), 0);
 }

@@ -100,7 +100,7 @@ pub fn run_scenario(run: &Run, options: &FetchOptions) -> Result<()> {
     run.target.finish_setup()?;
     if dev_cluster.is_some() {
         collect_on_every_node(&workload)?;
-        // The base packs and caches of the first measurement must not serve the second.
+        // The snapshots and caches of the first measurement must not serve the second.
         run.target.restart_nodes()?;
     }
     measure_fetches(run, options, &workload.repository, "compacted_")

@@ -238,13 +238,15 @@ impl Collector {
         let read_count = |repository| self.read_count(repository, COLLECTED_COUNT_KEY);
         let counts: Vec<_> = repositories.iter().map(read_count).collect::<io::Result<_>>()?;
         let (storage, ids) = (self.context.storage.clone(), repositories.clone());
+        let replicas = self.replicas.clone();
         let erase_bytes = move || {
             storage.erase_dead_bytes(&ids)?;
-            storage.close_replaced_files(&ids, READER_TIMEOUT)
+            storage.close_replaced_files(&ids, READER_TIMEOUT)?;
+            let cache = &replicas.transfer.object_cache;
+            ids.iter().try_for_each(|id| cache.remove_repository(CacheKey::from_repository(id)))
         };
         self.context.run_in_pool(BlockingPool::NormalPriority, erase_bytes).await?;
         for (repository, count) in repositories.iter().zip(counts) {
-            self.replicas.transfer.object_cache.remove_repository(CacheKey::from_repository(repository));
             self.raise_count(repository, ERASED_COUNT_KEY, count).await?;
         }
         Ok(())

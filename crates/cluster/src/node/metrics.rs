@@ -156,8 +156,8 @@ impl Collector for ClusterCollector {
             ("data_bytes", "Disk space of the object files", storage.data_bytes),
             (
                 "base_pack_bytes",
-                "Disk space of the base packs of clones",
-                cluster.transfer.object_cache.get_base_pack_bytes(),
+                "Disk space of the snapshots for depth-1 clones",
+                cluster.transfer.object_cache.get_snapshot_bytes(),
             ),
             (
                 "disk_available_bytes",

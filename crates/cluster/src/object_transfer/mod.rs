@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use refquorum_git::{BasePackOptions, CacheKey, IndexedPack, Limits, ObjectCache, ObjectReader, SpaceCheck};
+use refquorum_git::{CacheKey, IndexedPack, Limits, ObjectCache, ObjectReader, SnapshotOptions, SpaceCheck};
 use refquorum_storage::{ObjectStore, SpaceUse};
 use refquorum_types::{GroupId, NodeId, ObjectId, RepositoryId};
 use tokio::sync::Semaphore;
@@ -32,7 +32,8 @@ use self::throttle::Throttle;
 use crate::NodeContext;
 use crate::rpc::{Router, Service};
 
-const MIN_BASE_PACK_OBJECT_COUNT: usize = 4096;
+const MIN_SNAPSHOT_OBJECT_COUNT: usize = 4096;
+const SNAPSHOT_MEMORY_DIVISOR: u64 = 16;
 /// Sources whose round trips differ by less than this share the load evenly.
 pub(crate) const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(5);
 /// A seat copy pauses while more bytes than this wait for the index, so that it never causes an overload.
@@ -96,14 +97,15 @@ impl ObjectTransfer {
             space_check: create_check(SpaceUse::TemporaryFile),
             ..Limits::default()
         };
-        let base_pack_options = BasePackOptions {
+        let snapshot_options = SnapshotOptions {
             directory: pack_limits.temporary_directory.clone(),
             space_check: create_check(SpaceUse::Cache),
-            capacity_bytes: config.cache.clone_disk_size,
-            min_object_count: MIN_BASE_PACK_OBJECT_COUNT,
+            disk_capacity_bytes: config.cache.clone_disk_size,
+            memory_capacity_bytes: config.cache.clone_disk_size / SNAPSHOT_MEMORY_DIVISOR,
+            min_object_count: MIN_SNAPSHOT_OBJECT_COUNT,
         };
         Ok(Self {
-            object_cache: ObjectCache::new(config.cache.object_size).enable_base_packs(base_pack_options),
+            object_cache: ObjectCache::new(config.cache.object_size).enable_snapshots(snapshot_options),
             pack_limits,
             pushed_packs: PushedPacks::default(),
             repairs,

@@ -33,7 +33,7 @@ const SHARD_COUNT: usize = 64;
 const SHORT_LOCK_TIMEOUT: Duration = Duration::from_millis(1);
 /// A replica with fewer state keys loads on the calling thread.
 const MAX_INLINE_KEY_COUNT: usize = 256;
-const MAX_BASE_PACK_IDLE_TIME: Duration = Duration::from_hours(1);
+const MAX_SNAPSHOT_IDLE_TIME: Duration = Duration::from_hours(1);
 const EVICTION_INTERVAL: Duration = Duration::from_millis(500);
 /// Eviction passes without a use after which a replica is unloaded.
 const MAX_IDLE_PASSES: u32 = 120;
@@ -259,11 +259,11 @@ impl ReplicaHost {
     }
 
     pub(super) async fn run_eviction(self: &Arc<Self>, _: &mut Job) -> JobResult {
-        if self.transfer.object_cache.get_base_pack_bytes() > 0 {
+        if self.transfer.object_cache.has_snapshots() {
             let replicas = self.clone();
             self.context
                 .run_blocking(move || {
-                    replicas.transfer.object_cache.remove_idle_base_packs(MAX_BASE_PACK_IDLE_TIME)
+                    replicas.transfer.object_cache.remove_idle_snapshots(MAX_SNAPSHOT_IDLE_TIME)
                 })
                 .await;
         }

@@ -4,11 +4,9 @@
 //! 2. `objects` lists their new trees and blobs, from the cached tree diffs of `changes`.
 //! 3. `writer` copies stored entries, and encodes an entry only if its base cannot be used.
 //!
-//! A clone starts with a `history_prefix`, or without history packs with an `inventory`, and a depth-1 clone with a
-//! cached `base_pack`. These steps then produce only the rest.
+//! A clone starts with a `history_prefix`, or without history packs with an `inventory`. A depth-1 clone copies its
+//! tree from a `snapshot`. These steps then produce only the rest.
 
-mod base_cache;
-mod base_pack;
 mod changes;
 mod commits;
 mod entries;
@@ -19,12 +17,11 @@ mod objects;
 mod peer;
 mod range_copy;
 mod sharing;
+mod snapshot;
 mod writer;
 
 use std::io::Write;
 
-pub(crate) use base_cache::BasePackCache;
-pub use base_cache::BasePackOptions;
 pub(crate) use changes::{CommitChanges, load_changes};
 pub(crate) use commits::CommitGraph;
 pub(crate) use entries::{EntryVariant, LoadedEntry, cache_stored_entry};
@@ -38,6 +35,8 @@ pub use peer::{
 };
 use refquorum_types::ObjectId;
 pub(crate) use sharing::{SharedPack, find_shared_pack, write_shared_pack};
+pub(crate) use snapshot::SnapshotCache;
+pub use snapshot::SnapshotOptions;
 use writer::{EntryFormat, PackOutput, write_entries};
 
 use crate::pack::encode_pack_header;
@@ -78,7 +77,7 @@ impl PackSpecification {
     }
 }
 
-/// Entries that start a pack. Their objects are closed under delta bases, and under the links that the filter keeps.
+/// Entries that a pack copies in bulk. Their objects are closed under delta bases, and under the links that the filter keeps.
 trait PackPrefix {
     fn count_objects(&self) -> usize;
 
@@ -116,14 +115,8 @@ fn generate_pack(
     output: &mut dyn Write,
 ) -> Result<()> {
     let reader = &ObjectReader { caches_entries: true, ..*reader };
-    let base_pack =
-        reader.cache.base_packs.as_ref().map(|cache| cache.load_pack(reader, specification, output));
     let (options, mut output) =
         (&specification.options, PackOutput::new(Some(reader.get_object_format()), output));
-    if let Some(base_pack) = base_pack.transpose()?.flatten() {
-        let list = list_objects(reader, specification, Some(&*base_pack), &mut || output.keep_alive())?;
-        return write_listed_pack(reader, &list, options, output);
-    }
     if let Some((prefix, rest)) = HistoryPrefix::select_prefix(reader, specification, &mut output)? {
         let list = list_objects(reader, &rest, Some(&prefix), &mut || output.keep_alive())?;
         return write_listed_pack(reader, &list, options, output);

@@ -264,7 +264,7 @@ impl Lister<'_, '_> {
     }
 }
 
-fn visit_entries(
+pub(super) fn visit_entries(
     reader: &ObjectReader<'_>,
     tree: &ObjectId,
     mut visit_entry: impl FnMut(TypedOid) -> Result<()>,

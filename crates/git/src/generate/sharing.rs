@@ -7,6 +7,7 @@ use std::sync::Arc;
 use quick_cache::sync::GuardResult;
 use refquorum_types::{ObjectFormat, ObjectId};
 
+use super::snapshot::write_snapshot_pack;
 use super::writer::WAITING_KEEPALIVE_INTERVAL;
 use super::{PackSpecification, generate_pack};
 use crate::cache::HeapSize;
@@ -107,6 +108,11 @@ pub(crate) fn write_shared_pack(
     output: &mut dyn Write,
 ) -> Result<()> {
     let key = compute_key(reader, specification)?;
+    if !matches!(reader.cache.packs.peek(&key), Some(Some(_)))
+        && write_snapshot_pack(reader, specification, output)?
+    {
+        return Ok(());
+    }
     let guard = loop {
         match reader.cache.packs.get_value_or_guard(&key, Some(WAITING_KEEPALIVE_INTERVAL)) {
             GuardResult::Value(Some(pack)) => {

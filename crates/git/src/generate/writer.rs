@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use aws_lc_rs::digest;
 use gix_zlib::Compression;
 use refquorum_types::{ObjectFormat, ObjectId};
 
@@ -12,7 +13,6 @@ use super::entries::{LoadedEntry, load_new_delta, load_stored_entry, load_whole_
 use super::objects::ObjectList;
 use super::peer::encode_entry_record;
 use crate::memory::PeakSize;
-use crate::object::Hasher;
 use crate::pack::{EntryType, encode_entry_header};
 use crate::pkt_line::KEEPALIVE_INTERVAL;
 use crate::zlib::CHUNK_SIZE;
@@ -38,7 +38,8 @@ pub(super) enum EntryFormat {
 /// Buffers and hashes the bytes of a pack.
 pub(super) struct PackOutput<'a> {
     output: &'a mut dyn Write,
-    hasher: Option<Hasher>,
+    /// The trailer names no object, so it needs no detection of SHA-1 collisions.
+    hasher: Option<digest::Context>,
     buffer: Vec<u8>,
     written_size: u64,
     work_count: u32,
@@ -50,7 +51,10 @@ impl<'a> PackOutput<'a> {
     pub(super) fn new(checksum_format: Option<ObjectFormat>, output: &'a mut dyn Write) -> Self {
         Self {
             output,
-            hasher: checksum_format.map(Hasher::new),
+            hasher: checksum_format.map(|format| match format {
+                ObjectFormat::Sha1 => digest::Context::new(&digest::SHA1_FOR_LEGACY_USE_ONLY),
+                ObjectFormat::Sha256 => digest::Context::new(&digest::SHA256),
+            }),
             buffer: Vec::new(),
             written_size: 0,
             work_count: 0,
@@ -64,9 +68,14 @@ impl<'a> PackOutput<'a> {
         if self.work_count.is_multiple_of(CLOCK_CHECK_INTERVAL)
             && self.last_flush.elapsed() >= KEEPALIVE_INTERVAL
         {
-            self.output.flush()?;
-            self.last_flush = Instant::now();
+            self.send_keepalive()?;
         }
+        Ok(())
+    }
+
+    pub(super) fn send_keepalive(&mut self) -> Result<()> {
+        self.output.flush()?;
+        self.last_flush = Instant::now();
         Ok(())
     }
 
@@ -107,7 +116,7 @@ impl<'a> PackOutput<'a> {
     pub(super) fn finish_pack(mut self) -> Result<()> {
         if let Some(mut hasher) = self.hasher {
             hasher.update(&self.buffer);
-            self.buffer.extend_from_slice(hasher.finish_hash()?.as_slice());
+            self.buffer.extend_from_slice(hasher.finish().as_ref());
         }
         Ok(self.output.write_all(&self.buffer)?)
     }

@@ -240,6 +240,11 @@ impl FetchRequest {
         self.wants.first().copied().filter(|_| is_clone)
     }
 
+    /// Returns whether this round asks for the pack of a clone with `--depth=1`.
+    pub fn is_depth_one_clone(&self) -> bool {
+        self.deepen.depth == Some(1) && self.haves.is_empty() && self.can_send_pack()
+    }
+
     /// Returns the value of the default branch, if the request can end with a pack that adds it.
     pub fn find_fetched_head(&self, refs: &dyn RefSnapshot) -> Option<ObjectId> {
         let head = find_ref(refs, HEAD)?.oid;

@@ -259,7 +259,7 @@ fn reads_no_unchanged_subtree_for_the_depth_check() {
     let (mut writer, root) = (PackWriter::new(SHA1), create_tree(&[(FileMode::TREE, "renamed", subtree)]));
     writer.add_object(Tree, &root);
     add_commit(&mut writer, compute_oid(Tree, &root), Some(parent));
-    repository.cache.remove_repository(CacheKey(1));
+    repository.cache.remove_repository(CacheKey(1)).unwrap();
     repository.take_lookup_count();
     repository.validate_pack(writer.finish_pack().unwrap()).unwrap();
     assert_eq!(repository.take_lookup_count(), 2, "the parent and its root tree, which implies the subtree");

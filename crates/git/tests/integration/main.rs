@@ -1,6 +1,5 @@
 //! Tests of the public API, many of them against the `git` binary.
 
-mod base_pack;
 mod clonability;
 mod fetch;
 mod fuzz;
@@ -12,6 +11,7 @@ mod push;
 mod reader;
 mod server;
 mod shallow;
+mod snapshot;
 mod stored_objects;
 mod support;
 mod temporary_files;

@@ -35,7 +35,7 @@ impl RefSnapshot for Snapshot {
 }
 
 /// Returns only the selected refs, so that an incomplete selection fails the test.
-fn take_snapshot(repository: &Repository, selection: &RefSelection) -> Snapshot {
+pub fn take_snapshot(repository: &Repository, selection: &RefSelection) -> Snapshot {
     let mut refs = repository.refs.read().clone();
     refs.retain(|name, _| {
         (selection.includes_head && name == HEAD_NAME)

@@ -16,6 +16,7 @@ use refquorum_types::{RefName, RefTarget};
 use smallvec::SmallVec;
 
 use super::FetchRefs;
+use super::clone_queue::ClonePermit;
 use super::haves::record_received_tip;
 use super::keepalive::wait_with_keepalives;
 use crate::call::{Call, RequestId, get_protocol_version};
@@ -114,6 +115,7 @@ struct FetchTask {
     request: Arc<FetchRequest>,
     snapshot: RefSnapshot,
     _pin: Pin,
+    _clone_permit: Option<ClonePermit>,
 }
 
 impl FetchTask {
@@ -160,6 +162,10 @@ async fn generate_response(
     request: Arc<FetchRequest>,
     snapshot: RefSnapshot,
 ) -> Result<Response> {
+    let clone_permit = match request.is_depth_one_clone() {
+        true => Some(Box::pin(call.server.clone_queues.acquire_permit(repository.get_id())).await?),
+        false => None,
+    };
     let refs = FetchRefs { repository, snapshot: &snapshot };
     record_received_tip(call, &request, &refs);
     let (pin, is_cheap) = (repository.pin_objects(request.list_pin_oids(&refs)).await?, request.is_cheap());
@@ -172,7 +178,13 @@ async fn generate_response(
     }
     let missing_oids: HashSet<_> = pin.get_missing().iter().collect();
     let lacks_want = request.get_wants().iter().any(|oid| missing_oids.contains(oid));
-    let task = FetchTask { repository: repository.clone(), request: request.clone(), snapshot, _pin: pin };
+    let task = FetchTask {
+        repository: repository.clone(),
+        request: request.clone(),
+        snapshot,
+        _pin: pin,
+        _clone_permit: clone_permit,
+    };
     if is_cheap {
         let reservation = call.server.budgets.request_memory.create_reservation(ShortagePolicy::Fail);
         let mut output = Vec::with_capacity(256);

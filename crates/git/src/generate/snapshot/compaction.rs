@@ -1,0 +1,61 @@
+//! Replaces a snapshot with a copy of the entries of its recently cloned trees.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use super::SnapshotCache;
+use super::appender::{Appender, NewEntry, compress_object};
+use super::file::Snapshot;
+use super::selection::Selection;
+use crate::Result;
+
+/// Reading an object from the object store costs a clone about as much as skipping this many bytes.
+const UNUSABLE_DELTA_WEIGHT: u64 = 32 << 10;
+
+/// Compacts the snapshot of `selection` if it has grown by half, so that the cost per appended byte is constant.
+pub(super) fn compact_if_due(cache: &SnapshotCache, selection: &Selection<'_>) {
+    let source = &*selection.snapshot;
+    let Some(mut compacted_size) = source.bulk_lock.try_lock() else { return };
+    let size = source.file_size.load(SeqCst) + UNUSABLE_DELTA_WEIGHT * selection.unusable_delta_count as u64;
+    if size <= *compacted_size.get_or_insert(size) * 3 / 2 {
+        return;
+    }
+    // After a failure, `source` stays in use, and the next attempt needs further growth.
+    *compacted_size = Some(size);
+    let _guard = source.append_lock.lock();
+    if let Some(target) = cache.create_replacement(source)
+        && copy_recent_trees(cache, selection, &target).is_ok()
+    {
+        cache.publish_replacement(source, &target);
+    }
+}
+
+fn copy_recent_trees(cache: &SnapshotCache, selection: &Selection<'_>, target: &Snapshot) -> Result<()> {
+    let (source, mut appender) = (&*selection.snapshot, Appender::new(cache, target));
+    let roots = Vec::from(source.index.read().roots.clone());
+    // Only the objects of `selection` are pinned, so the deltas of the other trees need their bases.
+    let rows = source.index.read().mark_reachable(&roots, true);
+    source.visit_entries(&rows, |row_index, row, bytes| {
+        let index = source.index.read();
+        let get_oid = |row_index: u32| index.get_row(row_index).oid;
+        let mut entry = NewEntry {
+            oid: row.oid,
+            bytes: bytes.unwrap_or_default().to_vec(),
+            base: row.get_base().map(get_oid),
+            links: index.get_links(row).iter().copied().map(get_oid).collect(),
+        };
+        drop(index);
+        if selection.rows.has_row(row_index)
+            && row.get_base().is_some_and(|base| !selection.rows.has_row(base))
+        {
+            (entry.bytes, entry.base) = (compress_object(&selection.reader.load_object(&row.oid)?), None);
+        }
+        Ok(appender.add_entry(entry)?)
+    })?;
+    appender.flush_batch()?;
+    for root in roots {
+        let oid = source.index.read().get_row(root).oid;
+        let row_index = target.find_row(&oid).expect("each root has been copied");
+        target.index.write().record_root(row_index);
+    }
+    Ok(())
+}

@@ -1,0 +1,438 @@
+//! Depth-1 clones from a snapshot, compared with the packs of stock Git.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use refquorum_git::pkt_line::encode_line;
+use refquorum_git::upload_pack::{ProtocolVersion, Request, parse_request};
+use refquorum_git::*;
+use refquorum_types::ObjectFormat;
+use tempfile::TempDir;
+
+use crate::server::take_snapshot;
+use crate::support::*;
+
+const BLOBLESS: Option<&str> = Some("blob:none");
+
+struct Fixture {
+    origin: GitDirectory,
+    repository: Repository,
+    snapshot_directory: TempDir,
+    written_size: Arc<AtomicU64>,
+}
+
+impl Fixture {
+    fn new(origin: GitDirectory, format: ObjectFormat) -> Self {
+        let repository = Repository::new(format);
+        repository
+            .store_pack(origin.pipe_git("pack-objects -q --all --delta-base-offset --stdout", b""))
+            .unwrap();
+        for name in origin.run_git("for-each-ref --format=%(refname)").lines() {
+            let (_, target) = repository.get_reader().peel_object(&origin.resolve_name(name)).unwrap();
+            repository.refs.write().insert(name.into(), target);
+        }
+        let mut fixture = Self {
+            origin,
+            repository,
+            snapshot_directory: TempDir::new().unwrap(),
+            written_size: Arc::default(),
+        };
+        fixture.reset_cache(|_| {});
+        fixture
+    }
+
+    fn reset_cache(&mut self, change_options: impl FnOnce(&mut SnapshotOptions)) {
+        let written_size = self.written_size.clone();
+        let mut options = SnapshotOptions {
+            directory: self.snapshot_directory.path().into(),
+            space_check: SpaceCheck::new(move |size| {
+                written_size.fetch_add(size, Ordering::Relaxed);
+                Ok(())
+            }),
+            disk_capacity_bytes: 1 << 30,
+            memory_capacity_bytes: 1 << 30,
+            min_object_count: 10,
+        };
+        change_options(&mut options);
+        // Without cached objects, the lookup count shows how much of a pack is generated.
+        self.repository.cache = ObjectCache::new(100).enable_snapshots(options);
+    }
+
+    fn take_written_size(&self) -> u64 {
+        self.written_size.swap(0, Ordering::Relaxed)
+    }
+
+    fn get_snapshot_bytes(&self) -> u64 {
+        self.repository.cache.get_snapshot_bytes()
+    }
+
+    /// Returns paths for the unlinked files of the snapshots.
+    fn list_snapshot_files(&self) -> Vec<PathBuf> {
+        let directory = self.snapshot_directory.path().canonicalize().unwrap();
+        let paths = fs::read_dir("/proc/self/fd").unwrap().flatten().map(|entry| entry.path());
+        paths.filter(|path| path.read_link().is_ok_and(|target| target.starts_with(&directory))).collect()
+    }
+
+    /// `wants` has one oid per line.
+    fn write_response(&self, wants: &str, filter: Option<&str>, output: &mut dyn Write) -> Result<()> {
+        let mut body = Vec::new();
+        for (index, oid) in wants.lines().enumerate() {
+            let capabilities = if index == 0 { " ofs-delta include-tag filter" } else { "" };
+            encode_line(&mut body, format_args!("want {oid}{capabilities}"));
+        }
+        encode_line(&mut body, "deepen 1");
+        filter.inspect(|filter| encode_line(&mut body, format_args!("filter {filter}")));
+        body.extend_from_slice(b"00000009done\n");
+        let reader = self.repository.get_reader();
+        let Request::Fetch(request) = parse_request(ProtocolVersion::V0, reader.get_object_format(), &body)?
+        else {
+            panic!("the request for wants={wants} is no fetch");
+        };
+        let refs = take_snapshot(&self.repository, &request.get_ref_selection());
+        request.prepare_response(&reader, &refs)?.write_response(&reader, output)
+    }
+
+    /// Checks that `response` has the objects of stock Git's pack, once each. Returns the ratio of the pack sizes.
+    fn check_response(&self, wants: &str, filter: Option<&str>, response: &[u8]) -> f64 {
+        let pack = &response[response.windows(4).position(|bytes| bytes == b"PACK").unwrap()..];
+        let commits = self.origin.pipe_git("rev-list --no-walk --stdin", format!("{wants}\n").as_bytes());
+        let shallow_lines: String =
+            str::from_utf8(&commits).unwrap().lines().map(|oid| format!("--shallow {oid}\n")).collect();
+        let filter_option = filter.map(|filter| format!("--filter={filter}")).unwrap_or_default();
+        let expected_pack = self.origin.pipe_git(
+            &format!("pack-objects -q --revs --include-tag --delta-base-offset --stdout {filter_option}"),
+            format!("{shallow_lines}{wants}\n").as_bytes(),
+        );
+        let directory = GitDirectory::init_repository(self.repository.get_object_format());
+        let list_oids = |pack: &[u8]| -> BTreeSet<String> {
+            fs::write(directory.join_path("clone.pack"), pack).unwrap();
+            _ = fs::remove_file(directory.join_path("clone.idx"));
+            directory.run_git("index-pack --no-rev-index clone.pack");
+            let listing =
+                directory.pipe_git("show-index", &fs::read(directory.join_path("clone.idx")).unwrap());
+            str::from_utf8(&listing)
+                .unwrap()
+                .lines()
+                .map(|line| line.split(' ').nth(1).unwrap().into())
+                .collect()
+        };
+        let expected = list_oids(&expected_pack);
+        assert_eq!(list_oids(pack), expected, "wants={wants}, filter={filter:?}");
+        assert_eq!(count_pack_objects(pack) as usize, expected.len(), "wants={wants}, filter={filter:?}");
+        pack.len() as f64 / expected_pack.len() as f64
+    }
+
+    /// Clones the space-separated `names`. Returns the lookup count, and the pack size relative to stock Git's.
+    fn check_clone(&self, names: &str, filter: Option<&str>) -> (usize, f64) {
+        let (wants, mut response) = (self.origin.run_git(&format!("rev-parse {names}")), Vec::new());
+        self.repository.take_lookup_count();
+        self.write_response(&wants, filter, &mut response).unwrap();
+        (self.repository.take_lookup_count(), self.check_response(&wants, filter, &response))
+    }
+}
+
+fn import_commits(format: ObjectFormat, commits: impl Iterator<Item = String>) -> Fixture {
+    let format_commit = |(index, commands)| {
+        format!(
+            "commit refs/heads/c{index}\ncommitter Test <test@example.com> {FIRST_COMMIT_TIME} +0000\ndata 0\n{commands}"
+        )
+    };
+    let origin = GitDirectory::init_repository(format);
+    origin.pipe_git(
+        "fast-import --quiet",
+        commits.enumerate().map(format_commit).collect::<String>().as_bytes(),
+    );
+    origin.run_git("repack -adfq");
+    Fixture::new(origin, format)
+}
+
+fn format_file(path: &str, content: &str) -> String {
+    format!("M 100644 inline {path}\ndata {}\n{content}\n", content.len())
+}
+
+fn generate_text(seed: u64, line_count: usize) -> String {
+    let mut random = StdRng::seed_from_u64(seed);
+    (0..line_count).map(|_| format!("{:x}\n", random.random::<u64>())).collect()
+}
+
+/// Branch `c0` has 400 unrelated files. Each of `c1` to `c20` replaces `change_count` files of its predecessor.
+fn create_linear_history(change_count: u64) -> Fixture {
+    let format_version =
+        |number| format_file(&format!("{}/{}", number % 20, number % 400), &generate_text(number, 100));
+    let format_commit = |index: u64| {
+        let numbers = (0..change_count).map(|offset| 400 + index * change_count + offset);
+        format!("from refs/heads/c{index}\n{}", numbers.map(format_version).collect::<String>())
+    };
+    import_commits(
+        SHA1,
+        [(0..400).map(format_version).collect()].into_iter().chain((0..20).map(format_commit)),
+    )
+}
+
+/// Each of `c1` to `c24` changes a random earlier commit. Few distinct paths and contents cause duplicates, reverts,
+/// deltas between files, and files that become directories.
+fn create_random_history(format: ObjectFormat, random: &mut StdRng) -> Fixture {
+    let generate_path = |random: &mut StdRng, min_depth: usize| {
+        let components =
+            (0..random.random_range(min_depth..=4)).map(|_| random.random_range(0..4).to_string());
+        components.collect::<Vec<_>>().join("/")
+    };
+    let format_commit = |index| {
+        let mut commands = match index {
+            0 => format_file("large", &generate_text(0, 16_000)) + &format_file("empty", ""),
+            _ => format!("from refs/heads/c{}\n", random.random_range(index.max(3) - 3..index)),
+        };
+        for _ in 0..if index == 0 { 80 } else { 8 } {
+            let (path, other_path) = (generate_path(random, 3), generate_path(random, 2));
+            let content = generate_text(random.random_range(0..20), random.random_range(20..24));
+            commands += &format_file(&path, &content);
+            commands += &match random.random_range(0..30) {
+                0 | 1 => format!("D {other_path}\n"),
+                2 | 3 => format!("C {} {other_path}\n", &path[..3]),
+                4 | 5 => format!("R {} {other_path}\n", &path[..3]),
+                6 => format!("M 160000 {} {other_path}\n", "1".repeat(format.to_hash_kind().len_in_hex())),
+                _ => String::new(),
+            };
+        }
+        commands
+    };
+    import_commits(format, (0..25).map(format_commit))
+}
+
+#[test]
+fn sends_the_objects_of_stock_git_for_random_histories() {
+    for (seed, format) in [(1, SHA1), (2, SHA1), (3, SHA1), (4, ObjectFormat::Sha256)] {
+        println!("seed={seed}");
+        let mut random = StdRng::seed_from_u64(seed);
+        let fixture = create_random_history(format, &mut random);
+        for _ in 0..40 {
+            let filter = BLOBLESS.filter(|_| random.random_bool(0.3));
+            fixture.check_clone(&format!("c{}", random.random_range(0..25)), filter);
+        }
+        assert!(fixture.list_snapshot_files().len() > 2, "seed={seed} has caused no compaction");
+    }
+}
+
+#[test]
+fn sends_the_tags_and_filtered_objects_of_stock_git() {
+    let fixture = Fixture::new(GitDirectory::generate_history(SHA1, 1, 34), SHA1);
+    for names in ["main", "main~3", "side", "v24", "nested", "main blob-tag", "main side"] {
+        for filter in [None, BLOBLESS, Some("blob:limit=1k"), Some("tree:0")] {
+            let (_, size_ratio) = fixture.check_clone(names, filter);
+            assert!(size_ratio <= 1.2, "names={names}, filter={filter:?}, size_ratio={size_ratio}");
+        }
+    }
+}
+
+#[test]
+fn reads_and_writes_only_the_changes_of_a_new_tip() {
+    let fixture = create_linear_history(1);
+    assert!(fixture.check_clone("c10", None).0 > 400);
+    let first_size = fixture.take_written_size();
+    for name in ["c11", "c12", "c9", "c13", "c8", "c12"] {
+        let (lookup_count, size_ratio) = fixture.check_clone(name, None);
+        assert!(
+            lookup_count < 60 && size_ratio <= 1.2,
+            "name={name}, lookup_count={lookup_count}, size_ratio={size_ratio}"
+        );
+        assert!(fixture.take_written_size() < first_size / 100, "name={name}");
+    }
+}
+
+#[test]
+fn reads_no_blob_for_a_blobless_clone() {
+    let fixture = create_linear_history(1);
+    assert!(fixture.check_clone("c20", BLOBLESS).0 < 200);
+    assert!(fixture.check_clone("c20", BLOBLESS).0 < 20);
+}
+
+#[test]
+fn copies_the_blobs_of_a_sparse_checkout() {
+    let fixture = create_linear_history(1);
+    let names: String = (0..100).map(|number| format!("c5:{}/{number} ", number % 20)).collect();
+    assert!(fixture.check_clone(&names, BLOBLESS).0 >= 200);
+    fixture.check_clone("c0", None);
+    // Each want needs one lookup, and each of the 5 blobs that the snapshot lacks another.
+    assert_eq!(fixture.check_clone(&names, BLOBLESS).0, 105);
+}
+
+#[test]
+fn keeps_each_delta_between_similar_files_until_its_base_is_deleted() {
+    let text = generate_text(0, 100);
+    let format_commit = |index: u64| match index {
+        0 => (0..400)
+            .map(|number| format_file(&format!("{}/{number}", number % 20), &format!("{text}{number}")))
+            .collect(),
+        _ => format!("from refs/heads/c{}\nD {}\n", index - 1, index - 1),
+    };
+    let fixture = import_commits(SHA1, (0..16).map(format_commit));
+    let (_, size_ratio) = fixture.check_clone("c0", None);
+    assert!(size_ratio <= 1.2, "size_ratio={size_ratio}");
+    for name in (1..16).map(|index| format!("c{index}")) {
+        fixture.check_clone(&name, None);
+        // A compaction has replaced the deltas that lack their base.
+        assert!(fixture.check_clone(&name, None).0 < 20, "name={name}");
+    }
+}
+
+#[test]
+fn compacts_a_growing_snapshot_and_removes_an_idle_one() {
+    let fixture = create_linear_history(1);
+    fixture.check_clone("c0", None);
+    let (first_size, mut tip) = (fixture.take_written_size(), fixture.origin.resolve_name("c0"));
+    for seed in 1000..1200 {
+        (tip, _) = fixture.repository.commit_files(Some(tip), &[("file", &generate_text(seed, 500))]);
+        fixture.repository.take_lookup_count();
+        fixture.write_response(&tip.to_string(), None, &mut io::sink()).unwrap();
+        assert!(fixture.repository.take_lookup_count() < 60, "seed={seed}");
+        fixture.repository.cache.remove_idle_snapshots(Duration::from_hours(1));
+        assert!((first_size..2 * first_size).contains(&fixture.get_snapshot_bytes()), "seed={seed}");
+    }
+    assert!((3 * first_size..12 * first_size).contains(&fixture.take_written_size()));
+    fixture.check_clone("c1", None);
+    fixture.repository.cache.remove_idle_snapshots(Duration::ZERO);
+    assert_eq!((fixture.get_snapshot_bytes(), fixture.list_snapshot_files().len()), (0, 0));
+}
+
+#[test]
+fn writes_each_object_once_for_concurrent_clones() {
+    let format_commit = |index: u64| match index {
+        0 => (0..5000)
+            .map(|number| {
+                format_file(
+                    &format!("{}/{number}", number % 70),
+                    &generate_text(number / 2, 9 + number as usize % 2),
+                )
+            })
+            .collect(),
+        _ => format!("from refs/heads/c0\n{}", format_file("0/0", &index.to_string())),
+    };
+    let mut fixture = import_commits(SHA1, (0..4).map(format_commit));
+    fixture.check_clone("c0", None);
+    let first_size = fixture.take_written_size();
+    fixture.reset_cache(|_| {});
+    let fixture = &fixture;
+    std::thread::scope(|scope| {
+        (0..8)
+            .for_each(|index| _ = scope.spawn(move || fixture.check_clone(&format!("c{}", index % 4), None)))
+    });
+    assert!(fixture.take_written_size() < first_size * 11 / 10);
+}
+
+#[test]
+fn serves_clones_within_each_capacity() {
+    let mut fixture = create_linear_history(50);
+    fixture.check_clone("c0", None);
+    let capacity = fixture.get_snapshot_bytes() * 11 / 10;
+    fixture.reset_cache(|options| options.disk_capacity_bytes = capacity);
+    for (name, filter) in [("c0", BLOBLESS), ("c0", None), ("c1", None), ("c9", BLOBLESS), ("c20", None)] {
+        fixture.check_clone(name, filter);
+        assert!(fixture.check_clone(name, filter).0 < 20, "name={name}, filter={filter:?}");
+        let disk_size: u64 =
+            fixture.list_snapshot_files().iter().map(|path| path.metadata().unwrap().len()).sum();
+        assert!((1..=capacity).contains(&disk_size), "name={name}, filter={filter:?}");
+    }
+    let restrictions: [fn(&mut SnapshotOptions); 4] = [
+        |options| options.disk_capacity_bytes = 200_000,
+        |options| options.memory_capacity_bytes = 20_000,
+        |options| options.space_check = SpaceCheck::new(|_| Err(io::ErrorKind::StorageFull.into())),
+        |options| options.min_object_count = 422,
+    ];
+    for (index, restrict_options) in restrictions.into_iter().enumerate() {
+        fixture.reset_cache(restrict_options);
+        fixture.check_clone("c0", None);
+        fixture.take_written_size();
+        fixture.check_clone("c1", None);
+        fixture.repository.cache.remove_idle_snapshots(Duration::from_hours(1));
+        assert_eq!(
+            (fixture.take_written_size(), fixture.list_snapshot_files().len()),
+            (0, 0),
+            "index={index}"
+        );
+    }
+}
+
+#[test]
+fn completes_a_clone_from_a_damaged_snapshot_and_replaces_it() {
+    let fixture = create_linear_history(1);
+    fixture.check_clone("c0", None);
+    let size = fixture.get_snapshot_bytes();
+    for (offset, is_truncated) in
+        [(0, false), (size / 2, false), (size - 1, false), (size / 2, true), (0, true)]
+    {
+        let file = File::options().read(true).write(true).open(&fixture.list_snapshot_files()[0]).unwrap();
+        let mut byte = [0];
+        file.read_exact_at(&mut byte, offset).unwrap();
+        if is_truncated { file.set_len(offset) } else { file.write_all_at(&[byte[0] ^ 1], offset) }.unwrap();
+        fixture.check_clone("c0", None);
+        fixture.repository.cache.remove_idle_snapshots(Duration::from_hours(1));
+        assert_eq!(fixture.get_snapshot_bytes(), 0, "offset={offset}, is_truncated={is_truncated}");
+        fixture.check_clone("c0", None);
+        assert_eq!(fixture.get_snapshot_bytes(), size, "offset={offset}, is_truncated={is_truncated}");
+    }
+}
+
+/// Calls `callback` once it has received 1,000 bytes.
+struct InterruptedOutput<F> {
+    bytes: Vec<u8>,
+    callback: Option<F>,
+}
+
+impl<F: FnOnce()> Write for InterruptedOutput<F> {
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        self.bytes.extend_from_slice(data);
+        self.callback.take_if(|_| self.bytes.len() >= 1000).into_iter().for_each(|callback| callback());
+        Ok(data.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn erasure_truncates_a_replaced_snapshot_that_a_clone_still_reads() {
+    let fixture = create_linear_history(50);
+    let erase_snapshots = || {
+        fixture.check_clone("c20", None);
+        assert_eq!(fixture.list_snapshot_files().len(), 2, "a compaction has replaced the snapshot");
+        fixture.repository.cache.remove_repository(CacheKey(1)).unwrap();
+        let sizes: Vec<_> =
+            fixture.list_snapshot_files().iter().map(|path| path.metadata().unwrap().len()).collect();
+        assert_eq!(sizes, [0]);
+    };
+    let (wants, mut output) = (
+        fixture.origin.run_git("rev-parse c0"),
+        InterruptedOutput { bytes: Vec::new(), callback: Some(erase_snapshots) },
+    );
+    fixture.write_response(&wants, None, &mut output).unwrap();
+    assert!(output.callback.is_none());
+    fixture.check_response(&wants, None, &output.bytes);
+}
+
+#[test]
+fn sends_exact_packs_during_erasures() {
+    let fixture = &create_random_history(SHA1, &mut StdRng::seed_from_u64(5));
+    let check_clones = |seed| {
+        let mut random = StdRng::seed_from_u64(seed);
+        (0..25).for_each(|_| _ = fixture.check_clone(&format!("c{}", random.random_range(0..25)), None));
+    };
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..4).map(|seed| scope.spawn(move || check_clones(seed))).collect();
+        let mut random = StdRng::seed_from_u64(5);
+        while !threads.iter().all(|thread| thread.is_finished()) {
+            fixture.repository.cache.remove_repository(CacheKey(1)).unwrap();
+            std::thread::sleep(Duration::from_micros(100 << random.random_range(0..11)));
+        }
+    });
+    fixture.repository.cache.remove_repository(CacheKey(1)).unwrap();
+    assert_eq!(fixture.list_snapshot_files().len(), 0);
+}
