@@ -242,6 +242,12 @@ impl Reservation {
         self.state.lock().small_task_permit = Some(Box::new(permit));
     }
 
+    /// Holds `permit` for as long as the permit of [`Self::hold_while_small`].
+    pub fn add_small_task_permit(&self, permit: impl Send + 'static) {
+        let held_permit = &mut self.state.lock().small_task_permit;
+        *held_permit = held_permit.take().map(|other| Box::new((other, permit)) as _);
+    }
+
     fn grow_share(&self, size: u64, is_long_lived: bool) -> Result<()> {
         let (budget, mut own_state) = (&*self.budget, self.state.lock());
         let (capacity, large_limit) = (budget.capacity, budget.get_large_limit());

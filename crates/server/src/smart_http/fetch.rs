@@ -115,7 +115,7 @@ struct FetchTask {
     request: Arc<FetchRequest>,
     snapshot: RefSnapshot,
     _pin: Pin,
-    _clone_permit: Option<ClonePermit>,
+    clone_permit: Option<ClonePermit>,
 }
 
 impl FetchTask {
@@ -133,6 +133,7 @@ impl FetchTask {
         reservation: &Reservation,
         output: &mut dyn Write,
     ) -> Result<()> {
+        self.clone_permit.iter().for_each(|permit| permit.attach_reservation(reservation));
         let response = response.map_or_else(|| self.prepare_response(reservation), Ok)?;
         Ok(response.write_response(&self.repository.get_reader().with_reservation(reservation), output)?)
     }
@@ -183,7 +184,7 @@ async fn generate_response(
         request: request.clone(),
         snapshot,
         _pin: pin,
-        _clone_permit: clone_permit,
+        clone_permit,
     };
     if is_cheap {
         let reservation = call.server.budgets.request_memory.create_reservation(ShortagePolicy::Fail);
