@@ -16,7 +16,10 @@ const DISK_BYTES: u64 = 256 * MIB;
 
 /// Returns a cluster in a mount namespace, in which each data directory is a tmpfs.
 fn start_on_small_disks() -> TestCluster {
-    let mut cluster = TestCluster::start_private(&[]);
+    move_to_small_disks(TestCluster::start_private(&[]))
+}
+
+pub fn move_to_small_disks(mut cluster: TestCluster) -> TestCluster {
     let directory = cluster.get_directory().to_owned();
     let script = format!(
         r#"#!/usr/bin/env -S unshare --map-root-user --mount sh -e
@@ -46,7 +49,7 @@ fn get_filler_path(cluster: &TestCluster, node_name: &str) -> PathBuf {
 }
 
 /// Uses the space of a node as another program would, and waits until its peers can know.
-fn set_free_space(cluster: &TestCluster, node_name: &str, free_bytes: u64) {
+pub fn set_free_space(cluster: &TestCluster, node_name: &str, free_bytes: u64) {
     let mut file = File::create(get_filler_path(cluster, node_name)).unwrap();
     let statistics = rustix::fs::fstatvfs(&file).unwrap();
     assert_eq!(statistics.f_blocks * statistics.f_frsize, DISK_BYTES, "the filler is not on the node's disk");

@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 
 use crate::harness::*;
 use crate::packing::{SMALL_PACKS, list_packs};
+use crate::snapshot_clones::SMALL_SNAPSHOT_CACHE;
 
 /// Random bytes, which zlib stores verbatim.
 pub struct Secret(pub Vec<u8>);
@@ -67,7 +68,7 @@ pub fn rewind_main(remote: &Remote, local: &GitRepository) {
 
 #[test]
 fn collection_through_one_url_erases_a_secret_from_data_files_logs_and_snapshots() {
-    let cluster = TestCluster::start_private(&[]);
+    let cluster = TestCluster::start_private(&[SMALL_SNAPSHOT_CACHE]);
     let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
     // A clone of this many objects leaves a snapshot.
     for number in 0..4200 {

@@ -7,9 +7,12 @@ use refquorum_git::pack::read_pack_header;
 use refquorum_git::{ObjectKind, PackWriter};
 use refquorum_types::ObjectId;
 
+use crate::disk_space::{move_to_small_disks, set_free_space};
 use crate::harness::pack::*;
 use crate::harness::*;
 
+/// A node writes no snapshot unless this much is free above its reserve, so the default would depend on the host.
+pub const SMALL_SNAPSHOT_CACHE: &str = "--set=cache.clone_disk_size=512MiB";
 const DIRECTORY_COUNT: usize = 300;
 const FILES_PER_DIRECTORY: usize = 200;
 
@@ -39,7 +42,7 @@ fn push_history(remote: &Remote, commit_count: usize) -> Vec<String> {
 /// The object lists of these clones would need almost three times the memory budget.
 #[test]
 fn serves_a_burst_of_clones_of_different_tips() {
-    let cluster = TestCluster::start_private(&["--set=limits.memory_budget=512MiB"]);
+    let cluster = TestCluster::start_private(&["--set=limits.memory_budget=512MiB", SMALL_SNAPSHOT_CACHE]);
     let remote = &cluster.create_remote();
     let check_clone = |tip: &str| {
         let body = format!("004awant {tip} side-band-64k ofs-delta\n000ddeepen 1\n00000009done\n");
@@ -62,7 +65,7 @@ fn serves_a_burst_of_clones_of_different_tips() {
 
 #[test]
 fn checks_out_a_sparse_clone_of_a_newer_tip_than_the_snapshot_has() {
-    let cluster = TestCluster::start_private(&[]);
+    let cluster = TestCluster::start_private(&[SMALL_SNAPSHOT_CACHE]);
     let remote = cluster.create_remote();
     let (tips, url, older) =
         (push_history(&remote, 2), remote.get_url(WEST_1), GitRepository::create_empty());
@@ -73,4 +76,25 @@ fn checks_out_a_sparse_clone_of_a_newer_tip_than_the_snapshot_has() {
     clone.run_git(&["sparse-checkout", "set", "000000", "000001"]);
     let object_count = clone.run_git(&["cat-file", "--batch-all-objects", "--batch-check"]).lines().count();
     assert_eq!(object_count, 2 + DIRECTORY_COUNT + 2 * FILES_PER_DIRECTORY);
+}
+
+fn read_snapshot_bytes(cluster: &TestCluster, node_name: &str) -> u64 {
+    let metrics = cluster.send_request(node_name, "GET", "/metrics", &[], &[]).unwrap().text;
+    metrics.lines().find_map(|line| line.strip_prefix("refquorum_base_pack_bytes ")).unwrap().parse().unwrap()
+}
+
+/// The reserve is 32 MiB, and the watermark 96 MiB.
+#[test]
+fn writes_a_snapshot_below_the_watermark_while_its_capacity_fits_above_the_reserve() {
+    let cluster = move_to_small_disks(TestCluster::start_private(&["--set=cache.clone_disk_size=32MiB"]));
+    let (remote, mut pack) = (cluster.create_remote(), PackWriter::new(FORMAT));
+    let directories: Vec<_> = (0..25).map(|_| add_directory(&mut pack)).collect();
+    let root = add_tree(&mut pack, FileMode::TREE, directories);
+    assert_contains(&push_tree(&remote, pack, root, None).1, "ok refs/heads/main");
+    remote.wait_until_converged(EAST_1);
+    for (node_name, free_bytes, expected) in [(WEST_1, 88 << 20, true), (WEST_2, 56 << 20, false)] {
+        set_free_space(&cluster, node_name, free_bytes);
+        GitRepository::clone_remote(&["--bare", "--depth=1", &remote.get_url(node_name)]).check_objects();
+        assert_eq!(read_snapshot_bytes(&cluster, node_name) > 0, expected, "free_bytes={free_bytes}");
+    }
 }

@@ -11,6 +11,7 @@ use refquorum_types::ObjectId;
 use crate::harness::memory::run_with_memory_cap;
 use crate::harness::pack::*;
 use crate::harness::*;
+use crate::snapshot_clones::SMALL_SNAPSHOT_CACHE;
 
 const MIB: u64 = 1 << 20;
 
@@ -99,7 +100,7 @@ fn rejects_a_push_that_exceeds_the_whole_budget() {
 /// Five depth-1 clones of 300,000 files start per second, and each client reads for 15 s.
 /// Returns how many of the 75 are refused.
 fn run_slow_clones(capabilities: &str) -> usize {
-    let cluster = TestCluster::start_private(&["--set=limits.memory_budget=512MiB"]);
+    let cluster = TestCluster::start_private(&["--set=limits.memory_budget=512MiB", SMALL_SNAPSHOT_CACHE]);
     let (remote, mut pack) = (cluster.create_remote(), PackWriter::new(FORMAT));
     pack.set_compression_level(0);
     let mut add_directory = |_| {

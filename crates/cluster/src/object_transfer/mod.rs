@@ -99,7 +99,8 @@ impl ObjectTransfer {
         };
         let snapshot_options = SnapshotOptions {
             directory: pack_limits.temporary_directory.clone(),
-            space_check: create_check(SpaceUse::Cache),
+            // The snapshots stop growing like a repository that has grown by their capacity.
+            space_check: create_check(SpaceUse::PushedObjects { growth_bytes: config.cache.clone_disk_size }),
             disk_capacity_bytes: config.cache.clone_disk_size,
             memory_capacity_bytes: config.cache.clone_disk_size / SNAPSHOT_MEMORY_DIVISOR,
             min_object_count: MIN_SNAPSHOT_OBJECT_COUNT,
