@@ -2,7 +2,7 @@
 
 **Decision.** A node keeps an append-only file of pack entries per repository, with the links of its trees in memory. A clone appends what is
 missing, marks what its tree reaches, and copies that. This replaces the base packs of [clone-base-packs.md](clone-base-packs.md).
-[docs/fetch.md](../docs/fetch.md#snapshots) has the rules, and `crates/git/src/generate/snapshot` the code. It has not been reviewed.
+[docs/fetch.md](../docs/fetch.md#snapshots) has the rules, and `crates/git/src/generate/snapshot` the code.
 
 ## Problem
 
@@ -85,6 +85,14 @@ Five clones of curl while it advanced by 1,000 commits to 666925e6 had 1.03 to 1
 - The pack was assumed to have 116 MB. With 292 MB, the limit is already 0.026 times 13.5 CPU-seconds.
 - The first run showed no gain, because the disk was below the watermark. A node then serves every clone per object, and logs nothing about it.
 
+## Review
+
+A second model compared 623 real `git` clones (plain, blobless and sparse, of two moving branches) with the objects of their commits, during damage to
+the snapshots, collections, erasures, kills and a restored disk. All were exact, and no erased secret remained or was served. It changed two rules:
+
+- The queue admitted 8 clones per 500 ms even if none had started its response, so on a slow node they could take all read task permits of the repository.
+- Below the watermark, which is 750 GB on a disk of 15 TB, no snapshot was written. They now need the reserve and their own capacity.
+
 ## Not built
 
 1. **A snapshot does not survive a restart, an erasure or an idle hour, and none is built in the background.** The next clones wait 8 s, or 17 to 19 s with four nodes building on one machine. Trees are read on one thread, which took another 9 s with empty caches.
@@ -92,7 +100,7 @@ Five clones of curl while it advanced by 1,000 commits to 666925e6 had 1.03 to 1
 3. **A refusal can still follow the 200 if the memory budget is exhausted**: after more than 5 s in the budget's own queue, when a waiting clone needs more than its reserved headroom, or when the building clone grows after its first keepalive. The fix is to take the reservation in the clone queue.
 4. The clone queue sends no keepalive for up to 32 s. It also applies to small repositories, and admits only 16 slow clones per second, repository and node.
 5. A sparse checkout copies blobs only if a clone with blobs has created the snapshot. It still looks up each want, and was not timed.
-6. `blob:limit`, depths above 1, `--no-single-branch` and clients without `ofs-delta` are served per object, like all clones below the disk watermark.
+6. `blob:limit`, depths above 1, `--no-single-branch` and clients without `ofs-delta` are served per object, like all clones on a nearly full disk.
 7. A clone runs the compaction before its own pack, and other appends wait. A clone of a branch that does not fit discards the snapshot of `main`.
 8. No metric or log shows builds, damage, the fallback, the indexes' memory or the queue. The disk gauge keeps its name, `refquorum_base_pack_bytes`.
 9. The generator has no blobless depth-1 or sparse clone, and the `curl` measurements have no script in the repository.

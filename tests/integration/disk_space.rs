@@ -16,10 +16,11 @@ const DISK_BYTES: u64 = 256 * MIB;
 
 /// Returns a cluster in a mount namespace, in which each data directory is a tmpfs.
 fn start_on_small_disks() -> TestCluster {
-    move_to_small_disks(TestCluster::start_private(&[]))
+    start_small_disk_cluster(&[])
 }
 
-pub fn move_to_small_disks(mut cluster: TestCluster) -> TestCluster {
+pub fn start_small_disk_cluster(arguments: &[&str]) -> TestCluster {
+    let mut cluster = TestCluster::start_private(arguments);
     let directory = cluster.get_directory().to_owned();
     let script = format!(
         r#"#!/usr/bin/env -S unshare --map-root-user --mount sh -e
@@ -33,7 +34,7 @@ pub fn move_to_small_disks(mut cluster: TestCluster) -> TestCluster {
     fs::write(&script_file, script).unwrap();
     fs::set_permissions(&script_file, fs::Permissions::from_mode(0o755)).unwrap();
     assert!(cluster.process.stop_cluster().unwrap().success());
-    cluster.process = ClusterProcess::start_cluster(&script_file, &directory, &[], TIMEOUT).unwrap();
+    cluster.process = ClusterProcess::start_cluster(&script_file, &directory, arguments, TIMEOUT).unwrap();
     cluster
 }
 

@@ -7,7 +7,7 @@ use refquorum_git::pack::read_pack_header;
 use refquorum_git::{ObjectKind, PackWriter};
 use refquorum_types::ObjectId;
 
-use crate::disk_space::{move_to_small_disks, set_free_space};
+use crate::disk_space::{set_free_space, start_small_disk_cluster};
 use crate::harness::pack::*;
 use crate::harness::*;
 
@@ -86,7 +86,7 @@ fn read_snapshot_bytes(cluster: &TestCluster, node_name: &str) -> u64 {
 /// The reserve is 32 MiB, and the watermark 96 MiB.
 #[test]
 fn writes_a_snapshot_below_the_watermark_while_its_capacity_fits_above_the_reserve() {
-    let cluster = move_to_small_disks(TestCluster::start_private(&["--set=cache.clone_disk_size=32MiB"]));
+    let cluster = start_small_disk_cluster(&["--set=cache.clone_disk_size=32MiB"]);
     let (remote, mut pack) = (cluster.create_remote(), PackWriter::new(FORMAT));
     let directories: Vec<_> = (0..25).map(|_| add_directory(&mut pack)).collect();
     let root = add_tree(&mut pack, FileMode::TREE, directories);
@@ -95,6 +95,7 @@ fn writes_a_snapshot_below_the_watermark_while_its_capacity_fits_above_the_reser
     for (node_name, free_bytes, expected) in [(WEST_1, 88 << 20, true), (WEST_2, 56 << 20, false)] {
         set_free_space(&cluster, node_name, free_bytes);
         GitRepository::clone_remote(&["--bare", "--depth=1", &remote.get_url(node_name)]).check_objects();
-        assert_eq!(read_snapshot_bytes(&cluster, node_name) > 0, expected, "free_bytes={free_bytes}");
+        // The gauge includes a refused write of one batch until the next eviction.
+        assert_eq!(read_snapshot_bytes(&cluster, node_name) > 128 << 10, expected, "free_bytes={free_bytes}");
     }
 }
