@@ -58,6 +58,7 @@ const SERVER_LAYERS: Layers = &[
     &["route"],
     &["response"],
     &["budget"],
+    &["clone_queue"],
     &["task_queue"],
     &["connection"],
     &["token"],

@@ -9,6 +9,7 @@ mod blocking;
 mod body;
 mod budget;
 mod call;
+mod clone_queue;
 mod connection;
 mod dispatch;
 mod error;

@@ -10,13 +10,13 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::blocking::BlockingTasks;
 use crate::budget::Budgets;
+use crate::clone_queue::CloneQueues;
 use crate::connection::{ConnectionTable, Executors};
 use crate::error::NodeError;
 use crate::hot_repositories::HotRepositories;
 use crate::listener::{accept_connections, bind_listener};
 use crate::metrics::Metrics;
 use crate::peer_requests::PeerRequestHandler;
-use crate::smart_http::clone_queue::CloneQueues;
 use crate::state::{Server, Shutdown};
 use crate::tls::load_acceptor;
 use crate::token::TokenAuthority;

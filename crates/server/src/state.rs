@@ -11,10 +11,10 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::blocking::BlockingTasks;
 use crate::budget::Budgets;
+use crate::clone_queue::CloneQueues;
 use crate::connection::{ConnectionTable, Executors};
 use crate::hot_repositories::HotRepositories;
 use crate::metrics::Metrics;
-use crate::smart_http::clone_queue::CloneQueues;
 use crate::token::TokenAuthority;
 
 pub(crate) struct Server {

@@ -16,10 +16,10 @@ use refquorum_types::{RefName, RefTarget};
 use smallvec::SmallVec;
 
 use super::FetchRefs;
-use super::clone_queue::ClonePermit;
 use super::haves::record_received_tip;
 use super::keepalive::wait_with_keepalives;
 use crate::call::{Call, RequestId, get_protocol_version};
+use crate::clone_queue::ClonePermit;
 use crate::error::{Error, Result};
 use crate::listing::{LineFormat, ListingWriter};
 use crate::read_batch::ReadBatch;

@@ -1,7 +1,6 @@
 //! Git smart HTTP: discovery, `git-upload-pack` and `git-receive-pack`.
 
 pub(crate) mod advertisement;
-pub(crate) mod clone_queue;
 pub(crate) mod fetch;
 mod haves;
 mod keepalive;

@@ -29,14 +29,14 @@ pub(crate) struct CloneQueues(Vec<CloneQueue>);
 
 /// Lets the next clone start when it is dropped, or once [`PERMIT_TIMEOUT`] has passed and the clone has released
 /// its read task permits. The clones of a repository thus never hold all of those, however slow the node is.
-pub(super) struct ClonePermit {
+pub(crate) struct ClonePermit {
     start_permit: Mutex<Option<Arc<OwnedSemaphorePermit>>>,
     _drop_signal: oneshot::Sender<()>,
 }
 
 impl ClonePermit {
     /// `reservation` must hold the read task permits of the clone.
-    pub(super) fn attach_reservation(&self, reservation: &Reservation) {
+    pub(crate) fn attach_reservation(&self, reservation: &Reservation) {
         reservation.add_small_task_permit(self.start_permit.lock().take());
     }
 }
@@ -51,7 +51,7 @@ impl CloneQueues {
     }
 
     /// Waits in order of arrival. Fails at once if [`MAX_WAITING_COUNT`] clones are waiting.
-    pub(super) async fn acquire_permit(&self, repository: impl Hash) -> Result<ClonePermit> {
+    pub(crate) async fn acquire_permit(&self, repository: impl Hash) -> Result<ClonePermit> {
         let queue = &self.0[FixedState::default().hash_one(repository) as usize % QUEUE_COUNT];
         let _waiting_permit = queue.waiting_permits.try_acquire().map_err(|_| {
             Error::from_overload(format_args!("{MAX_WAITING_COUNT} depth-1 clones are waiting on this node"))
