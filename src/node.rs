@@ -7,6 +7,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 use refquorum_config::{LogFormat, NodeConfig};
+use refquorum_server::LogWriter;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
@@ -15,18 +16,17 @@ fn initialize_logging(log_format: LogFormat) -> Result<()> {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env();
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter.context("invalid RUST_LOG")?)
-        // The report of a failed write goes to standard error too, and its failure is a panic.
-        .log_internal_errors(false)
-        .with_writer(std::io::stderr);
+        .with_writer(|| LogWriter);
     match log_format {
         LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => builder.json().init(),
     }
-    Ok(())
+    LogWriter::start_thread().context("cannot start the thread of the log")
 }
 
 /// Replaces this process by a new one with the same id and arguments, and returns only the error if that fails.
 fn restart_process() -> anyhow::Error {
+    LogWriter::drain_queue();
     let mut arguments = std::env::args_os();
     let error =
         Command::new("/proc/self/exe").arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
@@ -57,6 +57,7 @@ pub fn run_node(config_file: &Path) -> Result<()> {
     });
     // Everything acknowledged is durable, so unfinished background work must not delay the exit.
     runtime.shutdown_background();
+    LogWriter::drain_queue();
     result
 }
 

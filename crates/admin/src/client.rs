@@ -36,6 +36,24 @@ pub(crate) struct RepositorySettings {
     pub object_format: ObjectFormat,
 }
 
+/// The settings that restrict the writes without an admin token.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct WriteRules {
+    pub protected_refs: Vec<String>,
+    pub read_only: bool,
+}
+
+impl WriteRules {
+    /// Returns the rules that are set, each after a comma.
+    pub fn format_summary(&self) -> String {
+        let mut text = String::from(if self.read_only { ", read-only" } else { "" });
+        if !self.protected_refs.is_empty() {
+            text += &format!(", protects {}", self.protected_refs.join(" "));
+        }
+        text
+    }
+}
+
 #[derive(Deserialize)]
 pub(crate) struct RepositoryDescription {
     pub id: String,
@@ -50,6 +68,9 @@ pub(crate) struct RepositoryDescription {
     /// Nodes of releases up to 0.6.0 send none.
     #[serde(default)]
     pub allow_fsck_errors: bool,
+    /// Nodes of releases up to 0.6.0 send none.
+    #[serde(flatten)]
+    pub write_rules: Option<WriteRules>,
 }
 
 impl RepositoryDescription {

@@ -31,6 +31,8 @@ struct Change {
     old_oid: Option<String>,
     new_oid: Option<String>,
     unix_milliseconds: u64,
+    token_id: Option<String>,
+    subject: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -50,9 +52,10 @@ pub(crate) fn print_history(client: &Client, output: Output, arguments: &History
         for change in &page.changes {
             let time = SystemTime::UNIX_EPOCH + Duration::from_millis(change.unix_milliseconds);
             let time = humantime::format_rfc3339_millis(time);
-            let [old_oid, new_oid] =
-                [&change.old_oid, &change.new_oid].map(|oid| oid.as_deref().unwrap_or("-"));
-            output.print_result(change, format_args!("{time} {old_oid} {new_oid}"))?;
+            let [old_oid, new_oid, token_id, subject] =
+                [&change.old_oid, &change.new_oid, &change.token_id, &change.subject]
+                    .map(|text| text.as_deref().unwrap_or("-"));
+            output.print_result(change, format_args!("{time} {old_oid} {new_oid} {token_id} {subject}"))?;
         }
         remaining_count = remaining_count.saturating_sub(page.changes.len());
         cursor_parameter = page.next_cursor.map(|cursor| format!("&cursor={cursor}"));

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use ureq::http::Method;
 
 use crate::bulk::{TICK_INTERVAL, parse_owner};
-use crate::client::{Client, RepositorySettings};
+use crate::client::{Client, RepositorySettings, WriteRules};
 use crate::output::{Output, format_table};
 use crate::transfer::{export, import, prune, restore};
 use crate::{history, verification};
@@ -42,16 +42,24 @@ pub enum RepositoryCommand {
         new_name: RepositoryName,
     },
     /// Change a repository's settings
+    #[command(group = clap::ArgGroup::new("settings").required(true).multiple(true))]
     Update {
         #[command(flatten)]
         repository: NameArgument,
         /// Reject new objects above this stored size, such as 10GiB
         #[arg(long, value_name = "SIZE|none", value_parser = parse_size_limit)]
-        #[arg(required_unless_present = "clear_transfer_state")]
+        #[arg(group = "settings")]
         max_stored_size: Option<Value>,
         /// Declare the repository complete, although an import or a restore has not finished
-        #[arg(long)]
+        #[arg(long, group = "settings")]
         clear_transfer_state: bool,
+        /// A full ref name or a prefix with a final `*`, which only admin tokens delete or rewrite. Repeatable. The
+        /// patterns replace all earlier ones
+        #[arg(long = "protected-ref", value_name = "PATTERN|none", group = "settings")]
+        protected_refs: Option<Vec<String>>,
+        /// Let only admin tokens update refs
+        #[arg(long, value_name = "true|false", group = "settings")]
+        read_only: Option<bool>,
     },
     /// Delete a repository; it can be undeleted within the nodes' retention
     Delete(NameArgument),
@@ -73,7 +81,7 @@ pub enum RepositoryCommand {
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
         retention: Option<Duration>,
     },
-    /// Print the time, old value and new value of each retained change of a ref, newest first
+    /// Print the time, old value, new value, token id and subject of each retained change of a ref, newest first
     History(history::HistoryArguments),
     /// Check that all five replicas vote and have the same refs
     Verify(verification::VerifyArguments),
@@ -141,8 +149,16 @@ pub(crate) fn run_repository_command(
             repository: NameArgument { name },
             max_stored_size,
             clear_transfer_state,
+            protected_refs,
+            read_only,
         } => {
+            let protected_refs = protected_refs.map(|patterns| match &patterns[..] {
+                [pattern] if pattern.eq_ignore_ascii_case("none") => json!([]),
+                _ => json!(patterns),
+            });
             let fields = [
+                ("protected_refs", protected_refs),
+                ("read_only", read_only.map(Value::from)),
                 ("max_stored_size", max_stored_size),
                 ("transfer_state", clear_transfer_state.then_some(Value::Null)),
             ];
@@ -192,11 +208,12 @@ fn show_repository(client: &Client, output: Output, name: &RepositoryName) -> Re
     });
     let table = format_table(["NODE", "SITE", "STATE", "REF DIGEST"], rows);
     let format = object_format.as_str();
+    let rules = WriteRules::deserialize(&value).unwrap_or_default().format_summary();
     let state = value["transfer_state"].as_str().map(|state| format!(", transfer_state {state}"));
     output.print_result(
         &value,
         format_args!(
-            "{name}: default branch {default_branch}, {format}{sizes}{}\n\n{table}",
+            "{name}: default branch {default_branch}, {format}{sizes}{rules}{}\n\n{table}",
             state.unwrap_or_default()
         ),
     )

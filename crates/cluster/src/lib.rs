@@ -68,4 +68,5 @@ pub use repository::{
     Repository, RepositoryPage, RepositorySettings, Writer,
 };
 pub use tables::registers::catalog::MutableSettings;
+pub use tables::registers::protected_refs::ProtectedRefs;
 pub use tables::registers::receipts::{Receipt, RequestDigest};

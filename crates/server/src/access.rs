@@ -1,12 +1,32 @@
-//! Ends a token's access at its expiry, its revocation or the removal of its key, also for a request that began
-//! earlier.
+//! Authorizes the administrative routes. Ends a token's access at its expiry, its revocation or the removal of its key,
+//! also for a request that began earlier.
 
 use refquorum_config::SIGNATURE_HEADER;
 use refquorum_types::{ClusterVersion, RepositoryName};
 
-use crate::call::{Call, parse_repository_name};
+use crate::call::{Call, decode_component, parse_repository_name};
 use crate::error::{Error, Result};
-use crate::route::AdminScope;
+use crate::route::{AdminRoute, AdminScope, Route};
+use crate::token::{ALL_OWNERS, Claims, Operation};
+
+/// Checks the operation of `route`, and the owner in its path. The handler checks an owner in the body.
+/// A route that is not listed here needs an admin token.
+pub(crate) fn check_admin_route(claims: &Claims, route: Route<'_>) -> Result<()> {
+    use AdminRoute::*;
+    let (operation, path) = match route {
+        Route::Admin(IssueToken | RevokeToken) => {
+            return claims.check_operation(Operation::IssueTokens, None);
+        }
+        Route::Admin(ListAllRepositories) => (Operation::Read, ALL_OWNERS),
+        Route::Admin(ListRepositories { owner }) => (Operation::Read, owner),
+        Route::Admin(CreateRepository(name)) => (Operation::Create, name),
+        Route::Admin(RenameRepository(name)) => (Operation::Rename, name),
+        Route::Admin(UpdateRepository(name)) => (Operation::Configure, name),
+        Route::Admin(DeleteRepository(name) | UndeleteRepository(name)) => (Operation::Delete, name),
+        _ => return claims.check_admin(),
+    };
+    claims.check_operation(operation, String::from_utf8_lossy(&decode_component(path)).split('/').next())
+}
 
 impl Call<'_> {
     /// Checks the token against this node's keys, cluster time and revocation list. After a read, that list is current.

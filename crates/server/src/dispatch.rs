@@ -12,7 +12,9 @@ use refquorum_git::upload_pack::ProtocolVersion;
 use refquorum_transport::Body;
 use refquorum_types::RepositoryName;
 
+use crate::access::check_admin_route;
 use crate::api::{audit, cluster, commits, contents, divergences, openapi, refs, repositories, tokens};
+use crate::audit_log::{annotate_request, start_audit_record};
 use crate::body::RequestBody;
 use crate::call::{
     Call, MAX_ATTEMPT_COUNT, Origin, REQUEST_ID_HEADER, RequestId, confirm_answer, get_protocol_version,
@@ -44,7 +46,7 @@ pub(crate) async fn handle_request(
     origin: Origin<'_>,
 ) -> Response {
     let started_at = Instant::now();
-    let (head, body) = request.into_parts();
+    let (mut head, body) = request.into_parts();
     let mut body = RequestBody::new(body, &head.headers, server.get_limits());
     let request_id = match origin {
         Origin::Client(_) => None,
@@ -59,12 +61,16 @@ pub(crate) async fn handle_request(
         connection.begin_request(route.as_ref().is_ok_and(|route| route.is_read()));
     }
     let known_route = route.as_ref().ok().copied();
+    if let Some(record) = known_route.and_then(|route| start_audit_record(server, route, &head, request_id)) {
+        head.extensions.insert(record);
+    }
     let (class, result) = match route {
         Ok(route) => {
             (route.get_spec().class, serve_route(server, route, &head, &mut body, origin, request_id).await)
         }
         Err(error) => (RouteClass::Other, Err(error)),
     };
+    annotate_request(&head, |entry| entry.set_result(&result));
     let mut response = result.unwrap_or_else(|error| {
         error.log_error(request_id.as_str());
         build_error_response(&error, head.uri.path().starts_with(API_PREFIX))
@@ -103,12 +109,13 @@ async fn serve_route(
     }
     admit_request(server, route, origin)?;
     let claims = server.tokens.verify_header(head.headers.get(AUTHORIZATION))?;
+    annotate_request(head, |entry| entry.set_claims(&claims));
     let expiry_rule = select_expiry_rule(&server.cluster.context, route, &claims, &head.headers, hop_count);
     let credential = claims.build_credential().with_expiry_rule(expiry_rule);
     server.cluster.context.check_arriving_credential(credential).await?;
     let (spec, name) =
         (route.get_spec(), route.get_repository_name().map(parse_repository_name).transpose()?);
-    name.as_ref().map_or_else(|| claims.check_admin(), |name| claims.check_repository(name))?;
+    name.as_ref().map_or_else(|| check_admin_route(&claims, route), |name| claims.check_repository(name))?;
     spec.parameters.check_query(head.uri.query())?;
     body.select_encoding(&head.headers)?;
     let is_read = route.is_read();
@@ -144,6 +151,7 @@ async fn serve_route(
         }
         (result, _) => result?,
     };
+    annotate_request(head, |entry| entry.set_body(&call.body));
     body.content = route.accepts_idempotency_key().then(|| call.body.clone());
     if spec.body == BodyUse::Empty && !call.body.is_empty() {
         Box::pin(call.check_empty_body()).await?;
@@ -283,6 +291,7 @@ fn serve_public_route(server: &Server, route: PublicRoute) -> Result<Response> {
 async fn serve_admin_route(call: &Call<'_>, route: AdminRoute<'_>) -> Result<Response> {
     match route {
         AdminRoute::IssueToken => tokens::issue_token(call).await,
+        AdminRoute::IssueServiceToken => tokens::issue_service_token(call).await,
         AdminRoute::ListAllRepositories => repositories::list_all_repositories(call).await,
         AdminRoute::ListRepositories { owner } => repositories::list_repositories(call, owner).await,
         AdminRoute::CreateRepository(name) => repositories::create_repository(call, name).await,

@@ -90,6 +90,8 @@ impl Error {
             RefError::TooManyRefs { .. } | RefError::ScopeFull { .. } => {
                 (StatusCode::UNPROCESSABLE_ENTITY, "limit_exceeded")
             }
+            RefError::Protected { .. } => (StatusCode::FORBIDDEN, "protected_ref"),
+            RefError::ReadOnly => (StatusCode::FORBIDDEN, "read_only"),
             RefError::MissingObject { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "missing_object"),
             RefError::NotCommit { .. }
             | RefError::UnclonableName { .. }

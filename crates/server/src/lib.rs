@@ -5,6 +5,7 @@
 
 mod access;
 mod api;
+mod audit_log;
 mod blocking;
 mod body;
 mod budget;
@@ -16,6 +17,7 @@ mod hot_repositories;
 mod idempotency;
 mod listener;
 mod listing;
+mod log_output;
 mod metrics;
 mod node;
 mod peer_requests;
@@ -32,5 +34,6 @@ mod token;
 mod token_expiry;
 
 pub use error::NodeError;
+pub use log_output::LogWriter;
 pub use node::run_node;
 pub use token::sign_admin_token;

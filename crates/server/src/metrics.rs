@@ -81,6 +81,8 @@ impl Metrics {
         registry.register("http_requests", "Responses to clients", requests.clone());
         let sizes = Family::<Labels<1>, Gauge>::default();
         registry.register("http_reserved_bytes", "Use of the node-wide byte budgets", sizes.clone());
+        let dropped_lines = crate::log_output::STANDARD_ERROR.dropped_lines.clone();
+        registry.register("dropped_log_lines", "Lines that standard error did not take", dropped_lines);
         let open_connections = Gauge::default();
         registry.register("http_connections", "Open client connections", open_connections.clone());
         Self {

@@ -7,6 +7,7 @@ use refquorum_config::SIGNATURE_HEADER;
 use refquorum_transport::Body;
 use refquorum_types::NodeId;
 
+use crate::audit_log::annotate_request;
 use crate::call::{Call, GIT_PROTOCOL_HEADER, REQUEST_ID_HEADER};
 use crate::connection::get_executor_kind;
 use crate::error::Result;
@@ -69,6 +70,7 @@ pub(crate) async fn forward_call(
                     response.headers_mut().remove(name);
                 }
                 response.extensions_mut().insert(ProxiedResponse);
+                annotate_request(call.head, |entry| entry.is_omitted = true);
                 return Ok(Forwarded::Response(response));
             }
             Ok(committed) => return Ok(committed),

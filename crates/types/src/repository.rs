@@ -78,6 +78,10 @@ impl RepositoryName {
             && component.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
     }
 
+    pub fn get_owner(&self) -> &str {
+        self.0.split_once('/').map_or("", |(owner, _)| owner)
+    }
+
     pub fn as_str(&self) -> &str {
         &self.0
     }

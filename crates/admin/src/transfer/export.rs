@@ -129,6 +129,7 @@ impl PreviousExport {
             && manifest.name.as_deref() == Some(name.as_str())
             && manifest.settings == description.settings
             && manifest.max_stored_size == description.max_stored_size
+            && manifest.write_rules.clone().unwrap_or_default() == description.write_rules.clone().unwrap_or_default()
             && self.refs == *refs
             && !self.chain.get_last().has_unlisted_bundle
             // A generation without a parent has only what its refs reach.
@@ -270,6 +271,7 @@ impl Export<'_> {
                 id: Some(description.id.clone()),
                 settings: description.settings.clone(),
                 max_stored_size: description.max_stored_size,
+                write_rules: description.write_rules.clone(),
                 erasure_version: description.erasure_version.clone(),
                 completed_at: time.latest,
                 earliest_completed_at: time.earliest,

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::Xxh3;
 use super::bundle::{parse_ref_line, read_bundle_header};
 use super::clock::rfc3339;
 use super::git::GitCommand;
-use crate::client::{RefMap, RepositorySettings};
+use crate::client::{RefMap, RepositorySettings, WriteRules};
 
 /// A reader ignores unknown fields of the manifest, so one that it must obey needs a new version.
 pub(super) const FORMAT_VERSION: u32 = 1;
@@ -82,6 +82,8 @@ pub(super) struct Manifest {
     #[serde(flatten)]
     pub settings: RepositorySettings,
     pub max_stored_size: Option<u64>,
+    /// `None` for an export of a release up to 0.6.0.
+    pub write_rules: Option<WriteRules>,
     /// Read before the refs.
     pub erasure_version: Option<String>,
     /// By the later of the exporting machine's clock and the cluster's.

@@ -17,7 +17,7 @@ use super::push::{Push, is_fsck_rejection, is_push_retryable};
 use super::source::{Source, parse_source_list};
 use super::upload::{Upload, is_staging_ref};
 use crate::bulk::Outcome;
-use crate::client::{Client, RefMap, RepositorySettings};
+use crate::client::{Client, RefMap, RepositorySettings, WriteRules};
 use crate::output::Output;
 use crate::repository::parse_object_format;
 
@@ -56,6 +56,8 @@ pub(super) struct Import<'a> {
     pub bar: &'a ProgressBar,
     /// The `max_stored_size` that the repository gets after its refs. `None` leaves it unchanged.
     pub recorded_limit: Option<Option<u64>>,
+    /// Like `recorded_limit`.
+    pub recorded_rules: Option<&'a WriteRules>,
 }
 
 pub(crate) fn import_repositories(
@@ -75,7 +77,8 @@ pub(crate) fn import_repositories(
         &entries,
         |(name, _)| name,
         |(name, source), bar| {
-            Import { client, name, destination, bar, recorded_limit: None }.import_source(source)
+            Import { client, name, destination, bar, recorded_limit: None, recorded_rules: None }
+                .import_source(source)
         },
     )
 }
@@ -113,7 +116,7 @@ impl Import<'_> {
             .with_warnings(warnings))
     }
 
-    /// Returns whether the repository is complete, and has `refs`, `recorded_limit` and the expected settings.
+    /// Returns whether the repository is complete, and has `refs`, the recorded settings and the expected settings.
     pub fn is_imported(
         &self,
         refs: &RefMap,
@@ -122,6 +125,9 @@ impl Import<'_> {
         let has_settings = self.client.find_description(self.name)?.is_some_and(|existing| {
             is_expected(&existing.settings)
                 && self.recorded_limit.is_none_or(|limit| limit == existing.max_stored_size)
+                && self
+                    .recorded_rules
+                    .is_none_or(|rules| *rules == existing.write_rules.clone().unwrap_or_default())
                 && check_transfer_finished(&existing).is_ok()
         });
         Ok(has_settings && *refs == self.client.list_refs(self.name)?)
@@ -148,9 +154,15 @@ impl Import<'_> {
         settings: &RepositorySettings,
         refs: &RefMap,
     ) -> Result<Outcome> {
-        let Self { client, name, bar, recorded_limit, .. } = *self;
-        let marker =
-            TransferMarker { client, name, settings, recorded_limit, overwrite: self.destination.overwrite };
+        let Self { client, name, bar, recorded_limit, recorded_rules, .. } = *self;
+        let marker = TransferMarker {
+            client,
+            name,
+            settings,
+            recorded_limit,
+            recorded_rules,
+            overwrite: self.destination.overwrite,
+        };
         let is_created = self.prepare_destination(&marker)?;
         let mut has_changed = is_created;
         let mut upload_refs = |url: &str| {

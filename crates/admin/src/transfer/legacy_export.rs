@@ -77,6 +77,7 @@ impl<'a> LegacyExport<'a> {
             id,
             settings,
             max_stored_size,
+            write_rules: None,
             erasure_version: None,
             completed_at,
             earliest_completed_at: completed_at,

@@ -6,7 +6,7 @@ use serde_json::{Map, Value, json};
 use ureq::http::Method;
 
 use super::version_6;
-use crate::client::{Client, RepositoryDescription, RepositorySettings};
+use crate::client::{Client, RepositoryDescription, RepositorySettings, WriteRules};
 
 pub(super) fn check_transfer_finished(description: &RepositoryDescription) -> Result<()> {
     ensure!(
@@ -24,6 +24,8 @@ pub(super) struct TransferMarker<'a> {
     pub settings: &'a RepositorySettings,
     /// The `max_stored_size` of the source, if that records one. It is set last, because the objects may exceed it.
     pub recorded_limit: Option<Option<u64>>,
+    /// The rules of the source, if that records any. They are set together with the limit.
+    pub recorded_rules: Option<&'a WriteRules>,
     pub overwrite: bool,
 }
 
@@ -89,6 +91,14 @@ impl<'a> TransferMarker<'a> {
         if let Some(new_limit) = new_limit.filter(|_| may_set_limit) {
             request.insert("max_stored_size".into(), json!(new_limit));
         }
+        let rules = description.write_rules.clone().unwrap_or_default();
+        let is_restoring = description.transfer_state == Some(TransferState::Restoring) || is_limit_pending;
+        let may_set_rules = self.overwrite || (is_restoring && rules == WriteRules::default());
+        let new_rules = self.recorded_rules.filter(|new_rules| **new_rules != rules);
+        if let Some(WriteRules { protected_refs, read_only }) = new_rules.filter(|_| may_set_rules) {
+            request.insert("protected_refs".into(), json!(protected_refs));
+            request.insert("read_only".into(), json!(read_only));
+        }
         if version_6::find_marker_branch(&description.settings.default_branch).is_some() {
             request.insert("default_branch".into(), self.format_default_branch().into());
         }
@@ -102,6 +112,10 @@ impl<'a> TransferMarker<'a> {
         ensure!(
             new_limit.is_none() || may_set_limit,
             "the refs are restored, but max_stored_size differs from the export: pass --overwrite to replace it"
+        );
+        ensure!(
+            new_rules.is_none() || may_set_rules,
+            "the refs are restored, but protected_refs or read_only differs from the export: pass --overwrite to replace them"
         );
         Ok(has_changes)
     }

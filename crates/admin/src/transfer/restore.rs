@@ -91,7 +91,8 @@ pub(crate) fn restore_repositories(
         let chain = store.read_chain(number)?;
         let manifest = &chain.get_last().manifest;
         let recorded_limit = manifest.id.is_some().then_some(manifest.max_stored_size);
-        restore_chain(&Import { client, name, destination, bar, recorded_limit }, &chain)
+        let recorded_rules = manifest.write_rules.as_ref();
+        restore_chain(&Import { client, name, destination, bar, recorded_limit, recorded_rules }, &chain)
     };
     let parallelism = &destination.transfer.parallelism;
     parallelism.process_repositories(output, &names, |entry| &entry.name, restore_repository)?;

@@ -35,6 +35,7 @@ use crate::route::Route;
         contents::read_file,
         commits::create_commit,
         tokens::issue_token,
+        tokens::issue_service_token,
         tokens::revoke_token,
         tokens::list_revocations,
         cluster::describe_cluster,

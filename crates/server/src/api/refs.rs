@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 
 use super::json_object::JsonObject;
 use super::{parse_oid_field, parse_ref_name};
+use crate::audit_log::annotate_request;
 use crate::call::{Call, decode_component};
 use crate::error::{Error, Result};
 use crate::listing::{LineFormat, ListingWriter, encode_json_ref};
@@ -180,6 +181,7 @@ pub(super) async fn apply_transaction_once(
     commit: Option<BuiltCommit>,
     digest: RequestDigest,
 ) -> Result<Option<Receipt>> {
+    annotate_request(call.head, |entry| entry.set_ref_updates(updates));
     match repository.update_refs_once(&call.build_writer(), updates, commit, digest).await? {
         Ok(None) => Ok(None),
         Ok(receipt) => call.confirm_expiry().await.map(|()| receipt),
@@ -193,6 +195,7 @@ pub(super) async fn apply_transaction(
     updates: &[RefUpdate],
     pack: Option<PackData>,
 ) -> Result<()> {
+    annotate_request(call.head, |entry| entry.set_ref_updates(updates));
     let results = repository.update_refs(&call.build_writer(), updates, true, pack).await?;
     let failures =
         updates.iter().zip(&results).filter_map(|(update, result)| Some((update, result.as_ref().err()?)));
@@ -217,6 +220,12 @@ struct RefChange {
     new_oid: Option<String>,
     /// When a replica first applied the change.
     unix_milliseconds: u64,
+    /// The `id` of the token that made the change, or null if that is unknown.
+    #[schema(required)]
+    token_id: Option<String>,
+    /// The `subject` of that token, or null.
+    #[schema(required)]
+    subject: Option<String>,
 }
 
 /// List the changes of a ref within the retention period.
@@ -234,6 +243,8 @@ pub(crate) async fn list_history(call: &Call<'_>, repository: &Repository, name:
         new_oid: format_oid(entry.new_oid),
         unix_milliseconds: entry.time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis()
             as u64,
+        token_id: entry.actor.as_ref().map(|actor| actor.format_token_id()),
+        subject: entry.actor.and_then(|actor| actor.subject.as_deref().map(Into::into)),
     };
     Ok(build_json_response(
         StatusCode::OK,

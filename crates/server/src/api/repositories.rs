@@ -6,8 +6,8 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use http::StatusCode;
 use refquorum_cluster::{
-    Error as ClusterError, MutableSettings, PurgeScope, ReplicaDescription, ReplicaErasure, ReplicaState,
-    Repository, RepositorySettings,
+    Error as ClusterError, MutableSettings, ProtectedRefs, PurgeScope, ReplicaDescription, ReplicaErasure,
+    ReplicaState, Repository, RepositorySettings,
 };
 use refquorum_types::encoding::{decode_value, encode_value};
 use refquorum_types::{
@@ -20,6 +20,7 @@ use super::parse_branch_name;
 use crate::call::{Call, parse_repository_name};
 use crate::error::{Error, Result};
 use crate::response::{Response, build_empty_response, build_json_response};
+use crate::token::{Operation, parse_patterns};
 
 const DEFAULT_PAGE_SIZE: usize = 100;
 const MAX_PAGE_SIZE: usize = 1000;
@@ -58,6 +59,10 @@ struct SettingsDescription {
     transfer_state: Option<TransferState>,
     /// Whether an import may store objects that fail `git fsck`.
     allow_fsck_errors: bool,
+    /// The patterns of the refs that only an admin token deletes or rewrites.
+    protected_refs: Vec<String>,
+    /// Whether only an admin token updates refs.
+    read_only: bool,
 }
 
 impl SettingsDescription {
@@ -67,6 +72,8 @@ impl SettingsDescription {
             max_stored_size: settings.max_stored_size,
             transfer_state: settings.transfer_state,
             allow_fsck_errors: settings.allow_fsck_errors,
+            protected_refs: settings.protected_refs.list_patterns().iter().map(ToString::to_string).collect(),
+            read_only: settings.read_only,
         }
     }
 }
@@ -101,7 +108,7 @@ fn build_summary(name: &RepositoryName, default_branch: &RefName, format: Object
     }
 }
 
-/// Create a repository. Needs an admin token.
+/// Create a repository. Needs an admin token or the operation `create`.
 #[utoipa::path(put, path = "/repos/{owner}/{name}", request_body = Option<CreateRepositoryRequest>, responses(
     (status = 201, description = "Created", body = RepositorySummary),
 ))]
@@ -162,10 +169,19 @@ struct UpdateRepositoryRequest {
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(value_type = Option<String>)]
     transfer_state: Option<Option<TransferState>>,
-    /// Lets imports store objects that fail `git fsck`. Only `true` is accepted. Needs cluster version 7.
+    /// Lets imports store objects that fail `git fsck`. Only `true` is accepted. Needs an admin token and cluster version 7.
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(nullable = false)]
     allow_fsck_errors: Option<bool>,
+    /// Full ref names, or prefixes that end in `*`, which replace the earlier ones. Without an admin token, a matching
+    /// branch can only be created or fast-forwarded, and any other matching ref only created. Needs cluster version 7.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[schema(nullable = false)]
+    protected_refs: Option<Vec<String>>,
+    /// Lets only admin tokens update refs. Needs cluster version 7.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[schema(nullable = false)]
+    read_only: Option<bool>,
     /// The request gets 409 `stale_settings` unless this is the repository's `settings_version`.
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(nullable = false)]
@@ -179,7 +195,7 @@ fn deserialize_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     T::deserialize(deserializer).map(Some)
 }
 
-/// Change the settings of a repository. Needs an admin token.
+/// Change the settings of a repository. Needs an admin token or the operation `configure`.
 #[utoipa::path(patch, path = "/repos/{owner}/{name}", request_body = UpdateRepositoryRequest, responses(
     (status = 200, description = "The new settings", body = SettingsDescription),
 ))]
@@ -188,11 +204,26 @@ pub(crate) async fn update_repository(call: &Call<'_>, name: &str) -> Result<Res
     let request: UpdateRepositoryRequest = call.parse_json().await?;
     let default_branch = request.default_branch.as_deref().map(parse_branch_name).transpose()?;
     match request.allow_fsck_errors {
-        Some(true) => call.server.cluster.context.require_version(ClusterVersion::V7, "allow_fsck_errors")?,
+        Some(true) => {
+            call.claims.check_admin()?;
+            call.server.cluster.context.require_version(ClusterVersion::V7, "allow_fsck_errors")?;
+        }
         Some(false) => return Err(Error::from_invalid("allow_fsck_errors cannot be set to false")),
         None => {}
     }
+    let patterns =
+        request.protected_refs.as_ref().map(|texts| parse_patterns("protected_refs", texts)).transpose()?;
+    if patterns.as_ref().is_some_and(|patterns| !patterns.is_empty()) {
+        call.server.cluster.context.require_version(ClusterVersion::V7, "protected_refs")?;
+    }
+    if request.read_only == Some(true) {
+        call.server.cluster.context.require_version(ClusterVersion::V7, "read_only")?;
+    }
     let edit_settings = |settings: &mut MutableSettings| {
+        if let Some(patterns) = &patterns {
+            settings.protected_refs = ProtectedRefs::new(patterns);
+        }
+        settings.read_only = request.read_only.unwrap_or(settings.read_only);
         settings.allow_fsck_errors |= request.allow_fsck_errors.is_some();
         settings.default_branch = default_branch.clone().or(settings.default_branch.take());
         settings.max_stored_size = request.max_stored_size.unwrap_or(settings.max_stored_size);
@@ -211,7 +242,7 @@ pub(crate) async fn update_repository(call: &Call<'_>, name: &str) -> Result<Res
     Ok(build_json_response(StatusCode::OK, &SettingsDescription::new(summary, mutable)))
 }
 
-/// Delete a repository. It can be undeleted for `retention`, unless it is purged. Needs an admin token.
+/// Delete a repository. It can be undeleted for `retention`, unless it is purged. Needs an admin token, or without `purge` the operation `delete`.
 #[utoipa::path(delete, path = "/repos/{owner}/{name}", params(
     ("purge" = Option<bool>, Query, description = "Permanently delete the repository and all that were \
         deleted under its name, and erase their objects from every node"),
@@ -220,8 +251,12 @@ pub(crate) async fn update_repository(call: &Call<'_>, name: &str) -> Result<Res
 pub(crate) async fn delete_repository(call: &Call<'_>, name: &str) -> Result<Response> {
     let (name, repositories) = (parse_repository_name(name)?, &call.server.cluster.repositories);
     let parse_flag = |name| call.parse_parameter(name).map(Option::unwrap_or_default);
+    let is_purge: bool = parse_flag("purge")?;
+    if is_purge {
+        call.claims.check_admin()?;
+    }
     let request = call.build_catalog_request().await?;
-    match (parse_flag("purge")?, parse_flag("deleted_only")?) {
+    match (is_purge, parse_flag("deleted_only")?) {
         (false, false) => repositories.delete_repository(request, &name).await?,
         (false, true) => return Err(Error::from_invalid("deleted_only=true needs purge=true")),
         (true, false) => repositories.purge_repositories(request, &name, PurgeScope::All).await?,
@@ -230,7 +265,7 @@ pub(crate) async fn delete_repository(call: &Call<'_>, name: &str) -> Result<Res
     Ok(build_empty_response())
 }
 
-/// Restore the repository that was last deleted under a name. Its earlier tokens stay invalid. Needs an admin token.
+/// Restore the repository that was last deleted under a name. Its earlier tokens stay invalid. Needs an admin token or the operation `delete`.
 #[utoipa::path(post, path = "/repos/{owner}/{name}/undelete", responses(
     (status = 200, description = "Restored", body = RepositorySummary),
 ))]
@@ -253,13 +288,14 @@ struct NewRepositoryName {
     name: String,
 }
 
-/// Rename a repository atomically. Needs an admin token.
+/// Rename a repository atomically. Needs an admin token, or the operation `rename` for both owners.
 #[utoipa::path(post, path = "/repos/{owner}/{name}/rename", request_body = NewRepositoryName, responses(
     (status = 200, description = "Renamed", body = NewRepositoryName),
 ))]
 pub(crate) async fn rename_repository(call: &Call<'_>, name: &str) -> Result<Response> {
     let request: NewRepositoryName = call.parse_json().await?;
     let new_name = RepositoryName::parse_str(&request.name).map_err(Error::from_invalid)?;
+    call.claims.check_operation(Operation::Rename, Some(new_name.get_owner()))?;
     call.server
         .cluster
         .repositories
@@ -278,7 +314,7 @@ struct RepositoryList {
     next_start_after: Option<String>,
 }
 
-/// List the repositories of an owner. Needs an admin token.
+/// List the repositories of an owner. Needs an admin token or the operation `read`.
 #[utoipa::path(get, path = "/repos/{owner}", params(
     ("start_after" = Option<String>, Query, description = "`next_start_after` of the previous page"),
     ("limit" = Option<u32>, Query, description = "1 to 1000; the default is 100"),
@@ -292,7 +328,7 @@ pub(crate) async fn list_repositories(call: &Call<'_>, owner: &str) -> Result<Re
     list_page(call, &format!("{owner}/")).await
 }
 
-/// List the repositories of all owners. Needs an admin token.
+/// List the repositories of all owners. Needs an admin token, or the operation `read` for the owner `*`.
 #[utoipa::path(get, path = "/repos", params(
     ("start_after" = Option<String>, Query, description = "`next_start_after` of the previous page"),
     ("limit" = Option<u32>, Query, description = "1 to 1000; the default is 100"),
@@ -319,6 +355,15 @@ async fn list_page(call: &Call<'_>, prefix: &str) -> Result<Response> {
     Ok(build_json_response(StatusCode::OK, &list))
 }
 
+/// The id of a catalog entry has a name, possibly of an owner that the token does not cover. The listing has only Git
+/// repositories, which follow all entries of their group, so the cursor moves there.
+fn encode_renamed_cursor(mut id: RepositoryId) -> String {
+    if let RepositoryKey::CatalogEntry(_) = id.key {
+        id.key = RepositoryKey::Git { object_format: ObjectFormat::Sha1, serial: [0; 12] };
+    }
+    URL_SAFE_NO_PAD.encode(encode_value(&id))
+}
+
 async fn list_renamed_page(
     call: &Call<'_>,
     prefix: &str,
@@ -339,7 +384,7 @@ async fn list_renamed_page(
     let page = call.server.cluster.repositories.list_renamed_repositories(prefix, start_after, limit).await?;
     let format_entry = |(name, id): &(RepositoryName, _)| (name.to_string(), Some(format_repository_id(id)));
     let (repositories, ids) = page.repositories.iter().map(format_entry).unzip();
-    let next_start_after = page.next_start_after.map(|id| URL_SAFE_NO_PAD.encode(encode_value(&id)));
+    let next_start_after = page.next_start_after.map(encode_renamed_cursor);
     Ok(build_json_response(StatusCode::OK, &RepositoryList { repositories, ids, next_start_after }))
 }
 
@@ -449,4 +494,25 @@ pub(crate) async fn collect_garbage(call: &Call<'_>, name: &str) -> Result<Respo
         }
     };
     Ok(build_json_response(StatusCode::OK, &result))
+}
+
+#[cfg(test)]
+mod tests {
+    use refquorum_types::GroupId;
+
+    use super::*;
+
+    #[test]
+    fn omits_names_from_the_cursor_of_renamed_repositories() {
+        let build_id = |key| RepositoryId { group: GroupId(3), key };
+        let entry_id =
+            build_id(RepositoryKey::CatalogEntry(RepositoryName::parse_str("other/secret").unwrap()));
+        let bytes = URL_SAFE_NO_PAD.decode(encode_renamed_cursor(entry_id.clone())).unwrap();
+        assert!(!String::from_utf8_lossy(&bytes).contains("secret"));
+        let cursor: RepositoryId = decode_value(&bytes).unwrap();
+        for object_format in [ObjectFormat::Sha1, ObjectFormat::Sha256] {
+            let serial = std::array::from_fn(|index| u8::from(index == 11));
+            assert!(entry_id < cursor && cursor < build_id(RepositoryKey::Git { object_format, serial }));
+        }
+    }
 }

@@ -10,10 +10,13 @@ use utoipa::ToSchema;
 
 use super::json_object::JsonObject;
 use super::parse_oid_field;
+use crate::audit_log::annotate_request;
 use crate::call::Call;
 use crate::error::{Error, Result};
 use crate::response::{Response, build_empty_response, build_json_response};
-use crate::token::{Claims, Grant, WriteScope, check_pattern_limits, parse_patterns, redact_tokens};
+use crate::token::{
+    Claims, Grant, Operation, ServiceScope, WriteScope, check_pattern_limits, parse_patterns, redact_tokens,
+};
 
 const DEFAULT_TTL_SECONDS: u64 = 3600;
 const MAX_TTL_SECONDS: u64 = 10 * 366 * 24 * 3600;
@@ -46,19 +49,19 @@ struct IssuedToken {
     expires_at: u64,
 }
 
-/// Issue a token for one repository. Needs an admin token.
+/// Issue a token for one repository. Needs an admin token or the operation `issue_tokens`.
 #[utoipa::path(post, path = "/tokens", request_body = TokenRequest, responses(
     (status = 201, description = "Valid on every node", body = IssuedToken),
 ))]
 pub(crate) async fn issue_token(call: &Call<'_>) -> Result<Response> {
     let request: TokenRequest = call.parse_json().await?;
     let name = RepositoryName::parse_str(&request.repository).map_err(Error::from_invalid)?;
-    let ttl_seconds = request.ttl_seconds.unwrap_or(DEFAULT_TTL_SECONDS);
-    if !(1..=MAX_TTL_SECONDS).contains(&ttl_seconds) {
-        return Err(Error::from_invalid(format_args!(
-            "ttl_seconds={ttl_seconds}, expected 1 to {MAX_TTL_SECONDS}"
-        )));
+    annotate_request(call.head, |entry| entry.set_repository(name.as_str()));
+    call.claims.check_operation(Operation::IssueTokens, Some(name.get_owner()))?;
+    if !(request.write.is_empty() && request.land.is_empty()) {
+        call.claims.check_operation(Operation::Write, Some(name.get_owner()))?;
     }
+    let ttl = parse_ttl(request.ttl_seconds)?;
     let patterns = parse_patterns("write", &request.write)?;
     let (land_scope, subject) = (parse_land_scope(&request)?, parse_subject(request.subject.as_deref())?);
     let repository = call.open_repository(&name).await?;
@@ -67,18 +70,65 @@ pub(crate) async fn issue_token(call: &Call<'_>) -> Result<Response> {
     }
     let key = Some(repository.get_token_key());
     let grant = Grant::Repository { name, key, write_scope: WriteScope::new(patterns) };
-    let ttl = Duration::from_secs(ttl_seconds);
-    let now = call.server.cluster.context.measure_token_time(call.credential.get_expiry_rule(), ttl).await?;
-    let mut claims = Claims::new(grant, ttl, now, call.server.cluster.context.compute_token_deadline(ttl));
+    let mut claims = build_claims(call, grant, ttl).await?;
     (claims.extension.land_scope, claims.extension.subject) = (land_scope, subject);
     claims.base_oid =
         parse_oid_field(repository.get_object_format(), "base_oid", request.base_oid.as_deref())?;
+    Ok(build_token_response(call, &claims))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct ServiceTokenRequest {
+    /// Up to 32 owners whose repositories the token covers, or `*` for all.
+    owners: Vec<String>,
+    /// Any of `read`, `write`, `issue_tokens`, `create`, `rename`, `configure` and `delete`. `write` and `issue_tokens`
+    /// need `read`.
+    #[schema(value_type = Vec<String>)]
+    operations: Vec<Operation>,
+    /// The default is 3600.
+    ttl_seconds: Option<u64>,
+    /// Names the holder in the ref history, in events and in the audit log. 1 to 128 bytes without control characters.
+    subject: Option<String>,
+}
+
+/// Issue a token for some operations on all repositories of some owners. Needs an admin token and cluster version 7.
+#[utoipa::path(post, path = "/tokens/service", request_body = ServiceTokenRequest, responses(
+    (status = 201, description = "Valid on every node", body = IssuedToken),
+))]
+pub(crate) async fn issue_service_token(call: &Call<'_>) -> Result<Response> {
+    let request: ServiceTokenRequest = call.parse_json().await?;
+    let grant = Grant::Service(ServiceScope::new(request.owners, request.operations)?);
+    let (ttl, subject) = (parse_ttl(request.ttl_seconds)?, parse_subject(request.subject.as_deref())?);
+    call.server.cluster.context.require_version(ClusterVersion::V7, "a service token")?;
+    let mut claims = build_claims(call, grant, ttl).await?;
+    claims.extension.subject = subject;
+    Ok(build_token_response(call, &claims))
+}
+
+fn parse_ttl(ttl_seconds: Option<u64>) -> Result<Duration> {
+    match ttl_seconds.unwrap_or(DEFAULT_TTL_SECONDS) {
+        seconds @ 1..=MAX_TTL_SECONDS => Ok(Duration::from_secs(seconds)),
+        seconds => {
+            Err(Error::from_invalid(format_args!("ttl_seconds={seconds}, expected 1 to {MAX_TTL_SECONDS}")))
+        }
+    }
+}
+
+async fn build_claims(call: &Call<'_>, grant: Grant, ttl: Duration) -> Result<Claims> {
+    let context = &call.server.cluster.context;
+    let now = context.measure_token_time(call.credential.get_expiry_rule(), ttl).await?;
+    Ok(call.claims.issue_claims(grant, ttl, now, |ttl| context.compute_token_deadline(ttl)))
+}
+
+fn build_token_response(call: &Call<'_>, claims: &Claims) -> Response {
+    annotate_request(call.head, |entry| entry.set_target_token(claims.get_id()));
     let token = IssuedToken {
-        token: call.server.tokens.sign_claims(&claims),
+        token: call.server.tokens.sign_claims(claims),
         id: format!("{:032x}", claims.get_id()),
         expires_at: claims.get_expiry_time(),
     };
-    Ok(build_json_response(StatusCode::CREATED, &token))
+    build_json_response(StatusCode::CREATED, &token)
 }
 
 fn parse_land_scope(request: &TokenRequest) -> Result<WriteScope> {
@@ -95,7 +145,7 @@ fn parse_land_scope(request: &TokenRequest) -> Result<WriteScope> {
 /// Every reader of a repository sees a subject, so it must not be a token.
 fn parse_subject(text: Option<&str>) -> Result<Option<Subject>> {
     if text.is_some_and(|text| redact_tokens(text) != text) {
-        return Err(Error::from_invalid("subject contains the prefix of a token"));
+        return Err(Error::from_invalid("subject contains a token"));
     }
     text.map(Subject::parse_str).transpose().map_err(Error::from_invalid)
 }
@@ -136,7 +186,7 @@ struct RevocationRequest {
     revocations: Option<Vec<JsonObject<Revocation>>>,
 }
 
-/// Revoke a token. Needs an admin token.
+/// Revoke a token. Needs an admin token, or for the `token` of a repository the operation `issue_tokens`.
 #[utoipa::path(post, path = "/tokens/revoke", request_body = RevocationRequest, responses(
     (status = 204, description = "Durable on a majority of every group. No node serves the token"),
 ))]
@@ -164,14 +214,24 @@ fn parse_revocation(call: &Call<'_>, request: RevocationRequest) -> Result<Vec<(
         let id = u128::from_str_radix(&id, 16).ok().filter(|_| id.len() == 32);
         id.ok_or_else(|| Error::from_invalid("id is not 32 hexadecimal digits"))
     };
+    // An id does not show whose token it is.
+    if request.token.is_none() {
+        call.claims.check_admin()?;
+    }
     match request {
         RevocationRequest { token: Some(token), id: None, expires_at: None, revocations: None } => {
             let claims = call.server.tokens.decode_token(token.trim());
             let claims = claims.ok_or_else(|| Error::from_invalid("token is not signed by a current key"))?;
+            annotate_request(call.head, |entry| entry.set_target_token(claims.get_id()));
+            match claims.get_repository_name() {
+                Some(name) => call.claims.check_operation(Operation::IssueTokens, Some(name.get_owner()))?,
+                None => call.claims.check_admin()?,
+            }
             Ok(vec![(claims.get_id(), claims.get_expiry_time())])
         }
         RevocationRequest { token: None, id: Some(id), expires_at, revocations: None } => {
             let id = parse_id(id)?;
+            annotate_request(call.head, |entry| entry.set_target_token(id));
             Ok(vec![(id, expires_at.or(find_expiry_time(id)).unwrap_or(u64::MAX))])
         }
         RevocationRequest { token: None, id: None, expires_at: None, revocations: Some(revocations) } => {

@@ -13,7 +13,7 @@ pub(crate) const API_PREFIX: &str = "/api/v1/";
 pub(crate) enum Route<'a> {
     /// Needs no token.
     Public(PublicRoute),
-    /// Needs an admin token.
+    /// Needs an admin token, or a service token that `check_admin_route` accepts.
     Admin(AdminRoute<'a>),
     /// Needs a token for the repository with the given name.
     Repository(&'a str, RepositoryRoute<'a>),
@@ -33,6 +33,7 @@ pub(crate) enum PublicRoute {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum AdminRoute<'a> {
     IssueToken,
+    IssueServiceToken,
     ListAllRepositories,
     ListRepositories { owner: &'a str },
     CreateRepository(&'a str),
@@ -142,6 +143,7 @@ fn find_api_route<'a>(method: &str, path: &'a str) -> Option<Route<'a>> {
         ("GET", ("repos", "")) if path == "repos" => Some(Route::Admin(AdminRoute::ListAllRepositories)),
         ("GET", ("repos", owner)) => Some(Route::Admin(AdminRoute::ListRepositories { owner })),
         ("POST", ("tokens", "")) => Some(Route::Admin(AdminRoute::IssueToken)),
+        ("POST", ("tokens", "service")) => Some(Route::Admin(AdminRoute::IssueServiceToken)),
         ("GET", ("tokens", "revocations")) => Some(Route::Admin(AdminRoute::ListRevocations)),
         ("POST", ("tokens", "revoke")) => Some(Route::Admin(AdminRoute::RevokeToken)),
         (_, ("cluster", rest)) => find_cluster_route(method, rest).map(Route::Admin),

@@ -124,6 +124,7 @@ impl<'a> AdminRoute<'a> {
         use {AdminScope::*, BodyUse::*, Effect::*};
         let (scope, effect, body, parameter_names): (_, _, _, &[&str]) = match self {
             Self::IssueToken => (OpenedRepository, Query, Buffered, &[]),
+            Self::IssueServiceToken => (System, Query, Buffered, &[]),
             Self::ListAllRepositories | Self::ListRepositories { .. } => {
                 (Catalog(None), Query, Empty, &["limit", "renamed", "start_after"])
             }

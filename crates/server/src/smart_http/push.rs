@@ -25,6 +25,7 @@ use tokio::sync::Notify;
 
 use super::unchanged_refs::find_unchanged_refs;
 use super::upload::{CommandSection, Upload};
+use crate::audit_log::annotate_request;
 use crate::body::RequestBody;
 use crate::call::{Call, MAX_ATTEMPT_COUNT, Origin, confirm_answer};
 use crate::error::{Error, Result};
@@ -84,6 +85,7 @@ pub(crate) async fn serve_push(
         Err(error) => return Err(error),
     };
     body.end_command_section();
+    annotate_request(call.head, |entry| entry.set_push_commands(&section.request.commands));
     if section.request.commands.is_empty() {
         let mut response = build_ok_response(RESULT_TYPE, "");
         disable_keep_alive(&mut response);
@@ -192,6 +194,7 @@ async fn complete_push(
                 let is_acknowledged = results.iter().all(Result::is_ok);
                 let outcome = if is_acknowledged { PushOutcome::Acknowledged } else { PushOutcome::Rejected };
                 call.server.metrics.record_push(outcome, started_at.elapsed());
+                annotate_request(call.head, |entry| entry.set_push_results(&results));
                 let results = results.iter().map(|result| result.as_ref().copied().map_err(String::as_str));
                 return build_report(call, request, Ok(()), results);
             }
@@ -307,7 +310,9 @@ async fn forward_push(
                         "overloaded: the replica stopped before it reported why it left this ref unchanged",
                     ),
                 };
-                return Ok(build_report(call, request, Ok(()), request.commands.iter().map(get_result)));
+                let results: Vec<_> = request.commands.iter().map(get_result).collect();
+                annotate_request(call.head, |entry| entry.set_push_results(&results));
+                return Ok(build_report(call, request, Ok(()), results.into_iter()));
             }
         };
     let (status, content) = (response.status(), response.into_body().collect().await);
@@ -343,6 +348,7 @@ fn reserve_report(call: &Call<'_>, report: Bytes) -> Bytes {
 /// Reports a failure of the whole push. An unknown outcome has no `ok` or `ng` line.
 fn report_failure(call: &Call<'_>, request: &PushRequest, error: &Error, started_at: Instant) -> Bytes {
     error.log_error(call.request_id.as_str());
+    annotate_request(call.head, |entry| entry.set_error(error));
     let outcome = match error.classify_error().0 {
         StatusCode::GATEWAY_TIMEOUT => PushOutcome::Unknown,
         StatusCode::SERVICE_UNAVAILABLE => PushOutcome::Refused,

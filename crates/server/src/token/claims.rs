@@ -9,11 +9,12 @@ use refquorum_config::KeyFingerprint;
 use refquorum_types::{ObjectId, RefName, RepositoryKey, RepositoryName, Subject};
 use serde::{Deserialize, Serialize};
 
-use super::{RefPattern, WriteScope};
+use super::{Operation, RefPattern, ServiceScope, WriteScope};
 use crate::error::{Error, Result};
 
 static FULL_SCOPE: LazyLock<WriteScope> =
     LazyLock::new(|| WriteScope::new(vec![RefPattern::Prefix("refs/".into())]));
+static EMPTY_SCOPE: LazyLock<WriteScope> = LazyLock::new(WriteScope::default);
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Claims {
@@ -52,6 +53,8 @@ pub(crate) enum Grant {
         key: Option<RepositoryKey>,
         write_scope: WriteScope,
     },
+    /// Needs cluster version 7.
+    Service(ServiceScope),
 }
 
 pub(crate) fn get_unix_milliseconds(time: SystemTime) -> u64 {
@@ -69,6 +72,26 @@ impl Claims {
         Self { id, expiry_unix_milliseconds, grant, base_oid, extension, verifying_key }
     }
 
+    /// Like [`Self::new`], for a token that this one issues. If this is a service token, the new one expires no later,
+    /// and ends with its revocation.
+    pub fn issue_claims(
+        &self,
+        grant: Grant,
+        ttl: Duration,
+        now: SystemTime,
+        compute_deadline: impl FnOnce(Duration) -> Option<u64>,
+    ) -> Self {
+        if self.is_admin() {
+            return Self::new(grant, ttl, now, compute_deadline(ttl));
+        }
+        let expiry_time = SystemTime::UNIX_EPOCH + Duration::from_millis(self.expiry_unix_milliseconds);
+        let remaining_milliseconds = self.expiry_unix_milliseconds.saturating_sub(get_unix_milliseconds(now));
+        let ttl = ttl.min(Duration::from_millis(remaining_milliseconds));
+        let mut claims = Self::new(grant, ttl, now.min(expiry_time), compute_deadline(ttl));
+        claims.extension.issuer_id = Some(self.get_id());
+        claims
+    }
+
     pub fn get_id(&self) -> u128 {
         u128::from_be_bytes(self.id)
     }
@@ -84,6 +107,21 @@ impl Claims {
             .with_issuer(self.extension.issuer_id)
     }
 
+    pub fn get_repository_name(&self) -> Option<&RepositoryName> {
+        match &self.grant {
+            Grant::Repository { name, .. } => Some(name),
+            Grant::Admin | Grant::Service(_) => None,
+        }
+    }
+
+    pub fn get_kind(&self) -> &'static str {
+        match self.grant {
+            Grant::Admin => "admin",
+            Grant::Repository { .. } => "repository",
+            Grant::Service(_) => "service",
+        }
+    }
+
     pub fn is_admin(&self) -> bool {
         self.grant == Grant::Admin
     }
@@ -91,7 +129,20 @@ impl Claims {
     pub fn check_admin(&self) -> Result<()> {
         match self.grant {
             Grant::Admin => Ok(()),
-            Grant::Repository { .. } => Err(Error::from_forbidden("this request needs an admin token")),
+            Grant::Repository { .. } | Grant::Service(_) => {
+                Err(Error::from_forbidden("this request needs an admin token"))
+            }
+        }
+    }
+
+    /// Passes an admin token, and a service token that has `operation` and covers `owner`, if that is given.
+    pub fn check_operation(&self, operation: Operation, owner: Option<&str>) -> Result<()> {
+        match &self.grant {
+            Grant::Admin => Ok(()),
+            Grant::Service(scope) => scope.check_operation(operation, owner),
+            Grant::Repository { .. } => Err(Error::from_forbidden(format_args!(
+                "this request needs an admin token, or a service token with the operation {operation}"
+            ))),
         }
     }
 
@@ -101,7 +152,8 @@ impl Claims {
             Grant::Repository { name, .. } if name != requested_name => {
                 Err(Error::from_forbidden(format_args!("the token is for {name}, not for {requested_name}")))
             }
-            _ => Ok(()),
+            Grant::Service(scope) => scope.check_operation(Operation::Read, Some(requested_name.get_owner())),
+            Grant::Admin | Grant::Repository { .. } => Ok(()),
         }
     }
 
@@ -119,12 +171,20 @@ impl Claims {
     pub fn get_write_scope(&self) -> &WriteScope {
         match &self.grant {
             Grant::Admin => &FULL_SCOPE,
+            Grant::Service(scope) if scope.has_operation(Operation::Write) => &FULL_SCOPE,
+            Grant::Service(_) => &EMPTY_SCOPE,
             Grant::Repository { write_scope, .. } => write_scope,
         }
     }
 
-    pub fn estimate_pattern_size(&self) -> usize {
-        self.get_write_scope().estimate_size() + self.extension.land_scope.estimate_size()
+    pub fn estimate_scope_size(&self) -> usize {
+        match &self.grant {
+            Grant::Admin => 0,
+            Grant::Service(scope) => scope.estimate_size(),
+            Grant::Repository { write_scope, .. } => {
+                write_scope.estimate_size() + self.extension.land_scope.estimate_size()
+            }
+        }
     }
 
     pub fn has_land_patterns(&self) -> bool {
@@ -165,6 +225,20 @@ impl Claims {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn limits_an_issued_token_to_the_expiry_of_its_service_token() {
+        let build_time = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+        let build_grant =
+            || Grant::Service(ServiceScope::new(vec!["a".into()], vec![Operation::Read]).unwrap());
+        let issuer = Claims::new(build_grant(), Duration::from_secs(100), build_time(0), None);
+        for (now, ttl, expected) in [(10, 20, 30), (10, 500, 100), (200, 20, 100)] {
+            let claims =
+                issuer.issue_claims(build_grant(), Duration::from_secs(ttl), build_time(now), |_| None);
+            assert_eq!(claims.expiry_unix_milliseconds, expected * 1000, "now={now}, ttl={ttl}");
+            assert_eq!(refquorum_cluster::token_id::find_expiry_time(claims.get_id()), Some(expected));
+        }
+    }
 
     #[test]
     fn rejects_a_token_that_was_issued_for_an_absent_repository() {

@@ -5,6 +5,7 @@ mod claims;
 mod golden_tests;
 mod payload;
 mod scope;
+mod service;
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -21,10 +22,11 @@ use quick_cache::sync::Cache;
 use refquorum_config::TokenKeys;
 pub(crate) use refquorum_types::RefPattern;
 pub(crate) use scope::{WriteScope, check_pattern_limits, parse_patterns};
+pub(crate) use service::{ALL_OWNERS, Operation, ServiceScope};
 
 use crate::error::{Error, Result};
 
-const TOKEN_PREFIX: &str = "rq1.";
+pub(crate) const TOKEN_PREFIX: &str = "rq1.";
 const CACHE_SIZE: u64 = 32 << 20;
 /// Approximate memory of a cache entry without its patterns.
 const CACHE_ENTRY_SIZE: u64 = 448;
@@ -54,9 +56,17 @@ fn verify_token(keys: &TokenKeys, token: &str) -> Option<Claims> {
 /// Returns `text` without the tokens in it, for a message that quotes a client's input.
 pub(crate) fn redact_tokens(text: &str) -> String {
     let is_token_character = |character: char| character.is_ascii_alphanumeric() || "-_.".contains(character);
-    let mut parts = text.split(TOKEN_PREFIX);
-    let start = parts.next().unwrap_or_default().to_owned();
-    parts.fold(start, |output, part| output + "[token]" + part.trim_start_matches(is_token_character))
+    let (mut output, mut rest) = (String::new(), text);
+    while let Some((start, tail)) = rest.split_once(TOKEN_PREFIX) {
+        rest = tail.trim_start_matches(is_token_character);
+        let word = &tail[..tail.len() - rest.len()];
+        // A name such as `irq1.c` has the prefix too, but not the two further dots that precede a MAC.
+        match word.matches('.').count() {
+            ..2 => output.extend([start, TOKEN_PREFIX, word]),
+            _ => output.extend([start, "[token]"]),
+        }
+    }
+    output + rest
 }
 
 /// Returns the bearer token, or the password of HTTP Basic.
@@ -81,7 +91,7 @@ struct ClaimsWeighter;
 
 impl Weighter<HeaderDigest, Arc<Claims>> for ClaimsWeighter {
     fn weight(&self, _digest: &HeaderDigest, claims: &Arc<Claims>) -> u64 {
-        CACHE_ENTRY_SIZE + claims.estimate_pattern_size() as u64
+        CACHE_ENTRY_SIZE + claims.estimate_scope_size() as u64
     }
 }
 
@@ -191,6 +201,13 @@ mod tests {
         keys.remove_key(&old_id).unwrap();
         authority.replace_keys(keys);
         assert_eq!(verify_text(&authority, &header).unwrap_err(), "the token is invalid");
+    }
+
+    #[test]
+    fn redacts_tokens_and_keeps_other_names() {
+        let token = sign_admin_token(&TokenKeys::generate_new(), TTL);
+        let text = format!("irq1.c a/{token}/b rq1.{token} rq1.key.claimsrq1.mac");
+        assert_eq!(redact_tokens(&text), "irq1.c a/[token]/b [token] [token]");
     }
 
     #[test]

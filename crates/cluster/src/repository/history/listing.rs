@@ -8,7 +8,7 @@ use std::{fmt, io};
 
 use futures_util::StreamExt;
 use refquorum_replication::Selector;
-use refquorum_types::{NodeId, ObjectId, QUORUM_SIZE, RefName, RepositoryId};
+use refquorum_types::{Actor, NodeId, ObjectId, QUORUM_SIZE, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -27,6 +27,7 @@ pub struct RefChange {
     pub old_oid: Option<ObjectId>,
     pub new_oid: Option<ObjectId>,
     pub time: SystemTime,
+    pub actor: Option<Arc<Actor>>,
 }
 
 pub struct HistoryPage {
@@ -110,10 +111,8 @@ impl ListEntries {
             && !context.config.retention.is_zero()
         {
             let time = context.estimate_cluster_time();
-            entries.insert(
-                0,
-                HistoryEntry::new(value.version, value.oid, value.cause, time).apply_context(context),
-            );
+            let entry = HistoryEntry::new(value.version, value.oid, value.cause, time).apply_context(context);
+            entries.insert(0, HistoryEntry { actor: value.actor, ..entry });
         }
         let Truncations { horizon, versions } = Truncations::from_registers(&handle.get_registers())?;
         Ok(EntryPage { entries, start_version, horizon, ref_horizon: versions.get_ref_horizon(&self.name) })
@@ -198,7 +197,10 @@ fn list_changes(entries: &[HistoryEntry], mut new_oid: Option<ObjectId>) -> Vec<
         let old_oid = older_entry.and_then(|older_entry| older_entry.next_oid).unwrap_or(entry.oid);
         new_oid = entry.next_oid.flatten().or(entry.new_oid.unwrap_or(new_oid));
         if old_oid != new_oid {
-            changes.push((entry.version, RefChange { old_oid, new_oid, time: entry.get_change_time() }));
+            // A vote for another value has failed, or is not the last of the changes that this one stands for.
+            let actor = entry.actor.clone().filter(|_| entry.voted_oid.is_none_or(|oid| oid == new_oid));
+            changes
+                .push((entry.version, RefChange { old_oid, new_oid, time: entry.get_change_time(), actor }));
         }
         new_oid = old_oid;
     }
@@ -323,7 +325,7 @@ mod tests {
             entries.push(decode_entry(&key, &encode_value(&(build_oid(old), build_oid(new), time))).unwrap());
         }
         let expected = [(9, 3), (2, 2), (1, 1), (0, 0)].map(|(version, old)| {
-            (version, RefChange { old_oid: build_oid(old), new_oid: build_oid(old + 1), time })
+            (version, RefChange { old_oid: build_oid(old), new_oid: build_oid(old + 1), time, actor: None })
         });
         assert_eq!(list_changes(&entries, build_oid(4)), expected);
     }
@@ -343,6 +345,20 @@ mod tests {
     }
 
     #[test]
+    fn attributes_no_change_to_the_token_of_a_failed_vote() {
+        let build_oid = |number: u8| Some(ObjectId::from([number; 20]));
+        let cause = ReplacementCause::Voted { accept_time: None, voted_oid: build_oid(2) };
+        for (next_oid, expected) in [(2, true), (7, false)] {
+            let actor = Some(Arc::new(Actor { token_id: [1; 16], subject: None }));
+            let mut entries =
+                [HistoryEntry { actor, ..HistoryEntry::new(3, build_oid(1), cause, SystemTime::UNIX_EPOCH) }];
+            confirm_successors(&mut entries, &mut (4, build_oid(next_oid)));
+            let changes = list_changes(&entries, build_oid(next_oid));
+            assert_eq!(changes[0].1.actor.is_some(), expected, "next_oid={next_oid}");
+        }
+    }
+
+    #[test]
     fn joins_no_entries_across_a_gap() {
         let build_oid = |version: u64| Some(ObjectId::from([version as u8; 20]));
         let (accept_time, retention) = (Some(AcceptTime::default()), Duration::from_secs(1));
@@ -358,8 +374,12 @@ mod tests {
         let mut entries = vec![voted, HistoryEntry::new(1, build_oid(1), cause, now)];
         confirm_successors(&mut entries, &mut (5, build_oid(5)));
         entries.retain(|entry| is_listed(entry, Horizon::default(), now, retention));
-        let expected =
-            RefChange { old_oid: build_oid(1), new_oid: build_oid(2), time: SystemTime::UNIX_EPOCH };
+        let expected = RefChange {
+            old_oid: build_oid(1),
+            new_oid: build_oid(2),
+            time: SystemTime::UNIX_EPOCH,
+            actor: None,
+        };
         assert_eq!(list_changes(&entries, build_oid(5)), [(1, expected)]);
     }
 }

@@ -93,6 +93,7 @@ impl<'a> Update<'a> {
             size: measure_updates(updates, &repository.handle.get_registers())? + commands_size,
             has_barrier: repository.has_full_barrier,
             has_full_barrier: repository.has_full_barrier,
+            fast_forward_indexes: HashSet::default(),
             turn: None,
             pins: Vec::new(),
             stored_pack: StoredPack::default(),

@@ -10,6 +10,7 @@
 
 mod admit;
 mod commit;
+mod fast_forward;
 mod large_updates;
 mod policy;
 mod replicate;
@@ -93,6 +94,10 @@ pub enum RefError {
     NotCommit { oid: ObjectId, kind: ObjectKind },
     #[error("deleting the default branch is not allowed")]
     DeletesDefaultBranch,
+    #[error("protected ref: only an admin token can {action}")]
+    Protected { action: &'static str },
+    #[error("read-only repository: only an admin token can write while read_only is set")]
+    ReadOnly,
     #[error("the repository's refs exceed the limit of {max_size} bytes; delete some before creating more")]
     TooManyRefs { max_size: usize },
     #[error(
@@ -126,6 +131,8 @@ struct Update<'a> {
     has_barrier: bool,
     /// Set once a read has covered all refs, which makes a missing object final.
     has_full_barrier: bool,
+    /// The indexes in `results` of the commands that are known to be fast-forwards.
+    fast_forward_indexes: foldhash::HashSet<usize>,
     turn: Option<Turn<'a>>,
     pins: Vec<Pin>,
     stored_pack: StoredPack,

@@ -4,29 +4,66 @@
 //! take another snapshot and check the rules again, without another validation of its pack.
 
 use refquorum_git::Error as GitError;
-use refquorum_replication::Command;
+use refquorum_replication::{Command, Value};
+use refquorum_types::{ObjectId, RefPattern};
 
+use super::fast_forward::BranchMove;
 use super::{RefError, Update};
 use crate::repository::confirmed::MAX_STORED_SIZE_NAME;
 use crate::{MutableSettings, Result};
+
+/// Returns the old and the new value if `command` changes an existing ref that matches one of `patterns`.
+fn find_protected_change(command: &Command, patterns: &[RefPattern]) -> Option<(ObjectId, Option<ObjectId>)> {
+    let (old_oid, new_oid) =
+        (command.expected.as_ref()?.get_oid()?, command.new.as_ref().and_then(Value::get_oid));
+    let is_protected = patterns.iter().any(|pattern| pattern.is_match(command.name.as_str()));
+    (is_protected && new_oid != Some(old_oid)).then_some((old_oid, new_oid))
+}
 
 impl Update<'_> {
     /// Fails the commands that violate `settings`. Their new values are stored and pinned, so a rule may read them.
     pub(super) async fn enforce_policy(&mut self, settings: &MutableSettings) -> Result<()> {
         self.check_stored_size(settings).await?;
         self.fail_commands(self.find_violations(settings));
+        let moves = self.list_unverified_moves(settings);
+        if !moves.is_empty() {
+            let error = RefError::Protected { action: "make a non-fast-forward update" };
+            let indexes = Box::pin(self.find_forced_updates(moves)).await?;
+            self.fail_commands(indexes.into_iter().map(|index| (index, error.clone())).collect());
+        }
         Ok(())
     }
 
     /// Returns the commands, by index, that violate a rule which needs no object. The admission checks these too.
     pub(super) fn find_violations(&self, settings: &MutableSettings) -> Vec<(usize, RefError)> {
         let default_branch = settings.default_branch.as_ref().unwrap_or(self.repository.get_default_branch());
-        let check_command = |command: &Command| {
-            (command.new.is_none() && command.name == *default_branch)
-                .then_some(RefError::DeletesDefaultBranch)
+        let patterns = self.list_protected_patterns(settings);
+        let check_command = |command: &Command| match find_protected_change(command, &patterns) {
+            _ if settings.read_only && !self.writer.is_admin => Some(RefError::ReadOnly),
+            Some((_, None)) => Some(RefError::Protected { action: "delete it" }),
+            Some(_) if !command.name.as_str().starts_with("refs/heads/") => {
+                Some(RefError::Protected { action: "change it" })
+            }
+            _ => (command.new.is_none() && command.name == *default_branch)
+                .then_some(RefError::DeletesDefaultBranch),
         };
         let commands = self.commands.iter().enumerate();
         commands.filter_map(|(index, (_, command))| Some((index, check_command(command)?))).collect()
+    }
+
+    /// Returns the commands that `settings` allow only as fast-forwards, if none is in [`Self::find_violations`].
+    pub(super) fn list_unverified_moves(&self, settings: &MutableSettings) -> Vec<BranchMove> {
+        let patterns = self.list_protected_patterns(settings);
+        let find_move = |(command_index, (result_index, command)): (usize, &(usize, Command))| {
+            let (old_oid, new_oid) = find_protected_change(command, &patterns)?;
+            let is_verified = self.fast_forward_indexes.contains(result_index);
+            (!is_verified).then_some(BranchMove { command_index, old_oid, new_oid: new_oid? })
+        };
+        self.commands.iter().enumerate().filter_map(find_move).collect()
+    }
+
+    fn list_protected_patterns(&self, settings: &MutableSettings) -> Vec<RefPattern> {
+        if self.writer.is_admin { Vec::new() } else { settings.protected_refs.list_patterns() }
     }
 
     /// Repeats the check of the pack's insertion if `max_stored_size` has been lowered since.
@@ -109,6 +146,12 @@ mod tests {
             update_across_change(|settings| settings.default_branch = Some(branch.clone())).await.unwrap();
         assert_eq!(results[0], Err(RefError::DeletesDefaultBranch));
         assert_eq!(results[1..], vec![Ok(()); TAG_COUNT]);
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn rejects_an_update_whose_repository_becomes_read_only_before_the_commit() {
+        let results = update_across_change(|settings| settings.read_only = true).await;
+        assert_eq!(results.unwrap(), vec![Err(RefError::ReadOnly); 1 + TAG_COUNT]);
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -9,6 +9,7 @@ use refquorum_storage::Storage;
 use refquorum_types::{RefName, RepositoryId, RepositoryKey, RepositoryName, TransferState};
 use serde::{Deserialize, Serialize};
 
+use super::protected_refs::ProtectedRefs;
 use super::records::read_stored_value;
 use crate::RequestDigest;
 use crate::encoding::decode_value;
@@ -30,6 +31,12 @@ pub struct MutableSettings {
     /// whether stored objects are valid. Needs cluster version 7.
     #[serde(with = "refquorum_types::added_field")]
     pub allow_fsck_errors: bool,
+    /// The refs that only an admin token deletes or rewrites. Needs cluster version 7.
+    #[serde(with = "refquorum_types::added_field")]
+    pub protected_refs: ProtectedRefs,
+    /// Only an admin token updates refs. Needs cluster version 7.
+    #[serde(with = "refquorum_types::added_field")]
+    pub read_only: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

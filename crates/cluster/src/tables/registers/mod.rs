@@ -2,6 +2,7 @@
 
 pub(crate) mod catalog;
 pub(crate) mod horizon;
+pub(crate) mod protected_refs;
 pub(crate) mod receipts;
 pub(crate) mod records;
 pub(crate) mod version_horizon;

@@ -1,0 +1,165 @@
+//! Writes the node's log without ever waiting for its reader. See `journal/audit-log.md`.
+//!
+//! All lines pass through one bounded queue. A diagnostic line is written by its own thread if the output has room, so
+//! it survives an abort. Audit lines are written in batches.
+
+use std::collections::VecDeque;
+use std::io::{self, Stderr};
+use std::os::fd::AsFd;
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+
+/// A writable pipe or socket takes `PIPE_BUF` bytes without blocking.
+const MAX_WRITE_SIZE: usize = 4096;
+const MAX_QUEUE_SIZE: usize = 16 << 20;
+const WRITE_INTERVAL: Duration = Duration::from_millis(20);
+/// How long an exiting process waits for the reader of its log.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) static STANDARD_ERROR: LazyLock<LogOutput<Stderr>> =
+    LazyLock::new(|| LogOutput::new(io::stderr()));
+
+#[derive(Clone, Copy)]
+pub(crate) enum Priority {
+    /// The line is dropped once the queue is half full.
+    Low,
+    High,
+}
+
+pub(crate) struct LogOutput<F> {
+    /// Locked during a write, which can wait for a disk. `queue` is not.
+    file: Mutex<F>,
+    queue: Mutex<VecDeque<u8>>,
+    pub dropped_lines: Counter,
+}
+
+impl<F: AsFd> LogOutput<F> {
+    fn new(file: F) -> Self {
+        Self { file: Mutex::new(file), queue: Mutex::default(), dropped_lines: Counter::default() }
+    }
+
+    /// Makes no system call. `line` ends with a newline.
+    pub fn enqueue_line(&self, line: &[u8], priority: Priority) {
+        let max_size = match priority {
+            Priority::Low => MAX_QUEUE_SIZE / 2,
+            Priority::High => MAX_QUEUE_SIZE,
+        };
+        let mut queue = self.queue.lock();
+        match queue.len() + line.len() <= max_size {
+            true => queue.extend(line),
+            false => _ = self.dropped_lines.inc(),
+        }
+    }
+
+    /// Writes the lines that are queued at the call. Returns false if the file had no room for all of them.
+    fn write_queued_lines(&self) -> bool {
+        let (file, mut chunk) = (self.file.lock(), Vec::new());
+        let mut remaining_size = self.queue.lock().len();
+        while remaining_size > 0 {
+            if poll(&mut [PollFd::new(&*file, PollFlags::OUT)], Some(&Timespec::default())) != Ok(1) {
+                return false;
+            }
+            chunk.clear();
+            chunk.extend(self.queue.lock().range(..remaining_size.min(MAX_WRITE_SIZE)));
+            // The message of a panic bypasses the queue, and must not split a line.
+            chunk.truncate(
+                chunk.iter().rposition(|byte| *byte == b'\n').map_or(chunk.len(), |index| index + 1),
+            );
+            let size = match rustix::io::write(&*file, &chunk) {
+                Ok(size) => size,
+                Err(Errno::AGAIN | Errno::INTR) => return false,
+                Err(_) => {
+                    self.dropped_lines.inc_by(chunk.iter().filter(|byte| **byte == b'\n').count() as u64);
+                    chunk.len()
+                }
+            };
+            self.queue.lock().drain(..size);
+            remaining_size -= size;
+        }
+        true
+    }
+}
+
+/// The standard error of a node. Each call of `write` must pass whole lines.
+pub struct LogWriter;
+
+impl LogWriter {
+    /// Starts the thread that writes the queued lines.
+    pub fn start_thread() -> io::Result<()> {
+        let write_batches = || {
+            let mut reported_count = 0;
+            loop {
+                std::thread::sleep(WRITE_INTERVAL);
+                if STANDARD_ERROR.write_queued_lines() && STANDARD_ERROR.dropped_lines.get() > reported_count
+                {
+                    tracing::warn!(total_count = STANDARD_ERROR.dropped_lines.get(), "dropped log lines");
+                    reported_count = STANDARD_ERROR.dropped_lines.get();
+                }
+            }
+        };
+        std::thread::Builder::new().name("log-output".into()).spawn(write_batches).map(drop)
+    }
+
+    /// Writes the queued lines before the process ends, unless the reader takes more than 2 s.
+    pub fn drain_queue() {
+        let deadline = Instant::now() + FLUSH_TIMEOUT;
+        while !STANDARD_ERROR.write_queued_lines() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+}
+
+impl io::Write for LogWriter {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        STANDARD_ERROR.enqueue_line(line, Priority::High);
+        STANDARD_ERROR.write_queued_lines();
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn drops_whole_lines_of_low_priority_while_the_reader_is_stalled() {
+        let (reader, writer) = io::pipe().unwrap();
+        let (output, mut expected) = (LogOutput::new(writer), String::new());
+        for index in 0.. {
+            let line = format!("{index} {}\n", "x".repeat(index * 37 % (2 * MAX_WRITE_SIZE)));
+            output.enqueue_line(line.as_bytes(), Priority::Low);
+            output.write_queued_lines();
+            if output.dropped_lines.get() > 0 {
+                break;
+            }
+            expected += &line;
+        }
+        let last_line = "y".repeat(3 * MAX_WRITE_SIZE) + "\n";
+        output.enqueue_line(last_line.as_bytes(), Priority::High);
+        assert!(!output.write_queued_lines() && output.dropped_lines.get() == 1);
+
+        let reader = std::thread::spawn(|| io::read_to_string(reader).unwrap());
+        while !output.write_queued_lines() {
+            std::thread::yield_now();
+        }
+        drop(output);
+        assert!(reader.join().unwrap() == expected + &last_line);
+    }
+
+    #[test]
+    fn counts_the_lines_of_a_failed_write() {
+        let output = LogOutput::new(std::fs::File::options().write(true).open("/dev/full").unwrap());
+        (0..3).for_each(|_| output.enqueue_line(b"line\n", Priority::Low));
+        assert!(output.write_queued_lines());
+        assert_eq!(output.dropped_lines.get(), 3);
+    }
+}
