@@ -2,6 +2,7 @@
 
 mod administration;
 mod api;
+mod audit_log;
 mod backups;
 mod bench;
 mod cached_names;
@@ -68,6 +69,7 @@ mod revocation;
 mod rolling_restart;
 mod rolling_upgrade;
 mod seat_copies;
+mod service_tokens;
 mod slow_peers;
 mod smart_http;
 mod stored_formats;
@@ -80,3 +82,4 @@ mod transfer;
 mod transfer_states;
 mod unreachable_objects;
 mod wire_protocol;
+mod write_rules;

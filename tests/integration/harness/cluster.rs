@@ -56,6 +56,10 @@ fn get_cluster_directory(parent: &TempDir) -> PathBuf {
     parent.path().join(format!("a cluster {}", "x".repeat(100)))
 }
 
+pub fn is_audit_line(line: &str) -> bool {
+    line.contains(r#""target":"audit""#)
+}
+
 fn start_process(directory: &TempDir, arguments: &[&str]) -> ClusterProcess {
     ClusterProcess::start_cluster(
         Path::new(EXECUTABLE),
@@ -139,15 +143,17 @@ impl TestCluster {
         });
     }
 
+    /// Omits the audit lines, which repeat the ids and errors of requests.
     pub fn read_log(&self, node_name: &str) -> String {
-        std::fs::read_to_string(&self.get_node(node_name).log_file).unwrap()
+        let log = std::fs::read_to_string(&self.get_node(node_name).log_file).unwrap();
+        log.split_inclusive('\n').filter(|line| !is_audit_line(line)).collect()
     }
 
     /// Prints the end of every node's log if the test is failing.
     pub fn print_logs_on_panic(&self) {
         for node in self.description.nodes.iter().filter(|_| std::thread::panicking()) {
             let log = std::fs::read_to_string(&node.log_file).unwrap_or_default();
-            let lines: Vec<_> = log.lines().collect();
+            let lines: Vec<_> = log.lines().filter(|line| !is_audit_line(line)).collect();
             let tail = &lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..];
             eprintln!("--- log of {}\n{}", node.name, tail.join("\n"));
         }

@@ -17,7 +17,7 @@ mod socket;
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
-pub use cluster::{EAST_1, EAST_2, FAR_1, NODES, TestCluster, WEST_1, WEST_2};
+pub use cluster::{EAST_1, EAST_2, FAR_1, NODES, TestCluster, WEST_1, WEST_2, is_audit_line};
 pub use commits::build_file_commit;
 pub use deployment::Deployment;
 pub use git::GitRepository;

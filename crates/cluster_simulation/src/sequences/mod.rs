@@ -12,6 +12,7 @@ mod seats;
 mod tokens;
 mod truncations;
 pub mod upgrade;
+mod write_rules;
 
 use std::rc::Rc;
 use std::time::Duration;
