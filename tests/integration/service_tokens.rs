@@ -181,6 +181,24 @@ fn history_has_the_token_id_and_subject_on_every_node() {
 }
 
 #[test]
+fn commands_accept_a_service_token() {
+    let cluster = TestCluster::get_shared();
+    let service = IssuedToken::issue_service_token(&cluster, "commanded", &OPERATIONS);
+    for (line, expected) in [
+        ("create commanded/old", "created"),
+        ("rename commanded/old commanded/a", "renamed"),
+        ("update commanded/a --read-only true", "updated"),
+        ("show commanded/a", "read-only"),
+        ("list commanded", "commanded/a"),
+        ("delete commanded/a", "deleted"),
+    ] {
+        let mut command = create_command(&["repo"]);
+        command.args(line.split(' ')).args(["--url", &cluster.get_node(EAST_1).url]);
+        assert_contains(&expect_success(command.env("REFQUORUM_TOKEN", service.get_token())), expected);
+    }
+}
+
+#[test]
 fn names_the_invalid_field_of_a_token_request() {
     let cluster = TestCluster::get_shared();
     let remote = cluster.create_remote();

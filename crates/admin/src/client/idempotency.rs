@@ -40,7 +40,13 @@ impl Client {
         if let Some(is_accepted) = self.accepts_idempotency_keys.get() {
             return Ok(*is_accepted);
         }
-        let version = self.get_json::<Value>("cluster")?["cluster_version"].as_u64();
+        let version = match self.get_json::<Value>("cluster") {
+            // A service token cannot read the status, and exists only from that version on.
+            Err(error) if matches!(error.downcast_ref(), Some(RequestError::Status { status: 403, .. })) => {
+                Some(MIN_CLUSTER_VERSION)
+            }
+            result => result?["cluster_version"].as_u64(),
+        };
         Ok(*self.accepts_idempotency_keys.get_or_init(|| version >= Some(MIN_CLUSTER_VERSION)))
     }
 
