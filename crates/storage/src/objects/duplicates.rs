@@ -5,7 +5,8 @@
 use std::cell::OnceCell;
 use std::io;
 
-use refquorum_git::{EntryHeader, ObjectCache, PackEntry, StoredEntry};
+use refquorum_git::{EntryHeader, EntrySource, ObjectCache, PackEntry, StoredEntry};
+use refquorum_types::ObjectId;
 
 use super::repair::OBJECT_CACHE_BYTES;
 use super::{Damage, ObjectStore};
@@ -80,5 +81,22 @@ impl<'a> DuplicateVerifier<'a> {
     pub fn repair_packed_entry(&self, retained: &StoredEntry, duplicate: &StoredEntry) -> io::Result<bool> {
         Ok(!self.verify_retained_entry(retained, &duplicate.header)?
             && self.store.repair_from_duplicate(retained, duplicate)?)
+    }
+}
+
+impl ObjectStore {
+    /// Like [`Self::verify_duplicates`], for a replica that has only the `oids` of the pack. Blocks.
+    pub fn verify_objects(&self, oids: &[ObjectId]) -> io::Result<()> {
+        let (_pin, cache) = (self.register_pin(oids.into()), ObjectCache::new(OBJECT_CACHE_BYTES));
+        for oid in oids {
+            // The second check repeats the lookup, because a compaction may have moved `entry`.
+            if let Some(entry) = self.find_entry(oid)?
+                && self.compute_stored_hash(&entry, &cache)? != Some(*oid)
+                && !self.list_unreadable_entries(oid)?.is_empty()
+            {
+                self.engine.record_damage(&self.repository, Damage::Object(*oid));
+            }
+        }
+        Ok(())
     }
 }

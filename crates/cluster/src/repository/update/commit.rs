@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use refquorum_replication::{Guard, Rejection, TransactionId, UpdateOutcome};
+use refquorum_types::ClusterVersion;
 
 use super::Update;
 use super::large_updates::UpdatePermit;
@@ -82,6 +83,9 @@ impl Update<'_> {
         commands.extend(permit.build_release_command());
         let mut request = snapshot.build_request(commands);
         request.update.attachment = self.stored_pack.attachment.clone();
+        if context.has_version(ClusterVersion::V7) {
+            request.update.attached_oids = self.stored_pack.attached_oids.clone();
+        }
         request.update.actor = self
             .writer
             .actor_override
