@@ -36,6 +36,7 @@ use crate::route::Route;
         commits::create_commit,
         super::merges::create_merge,
         tokens::issue_token,
+        tokens::issue_service_token,
         tokens::revoke_token,
         tokens::list_revocations,
         cluster::describe_cluster,
