@@ -245,6 +245,19 @@ fn lands_concurrent_requests_once_beside_direct_pushes() {
 }
 
 #[test]
+fn lands_on_a_protected_branch_but_not_in_a_read_only_repository() {
+    let cluster = TestCluster::get_shared();
+    let (remote, agent, local) = create_remotes(&cluster);
+    let [first, second] = ["first", "second"].map(|path| store_change(&remote, &local, path, "text"));
+    remote.call_api(EAST_1, "PATCH", "", &json!({"protected_refs": [MAIN]})).expect_status(200);
+    land_request(&agent, FAR_1, &first);
+    assert_contains(&remote.send_get(WEST_1, &format!("/history/{MAIN}")).text, r#""subject":"agent""#);
+    remote.call_api(EAST_1, "PATCH", "", &json!({"read_only": true})).expect_status(200);
+    assert_eq!(post_merge(&agent, FAR_1, &second).expect_error(403), "read_only");
+    assert_eq!(Some(land_request(&remote, FAR_1, &second)), remote.read_ref(WEST_1, MAIN));
+}
+
+#[test]
 #[ignore = "needs release 0.6.0 in REFQUORUM_TEST_RELEASED_BINARY"]
 fn refuses_a_landing_before_the_upgrade() {
     let cluster = start_released_cluster(&[]);

@@ -90,25 +90,45 @@ async fn try_batch(
         }
     }
     let digests = changes.iter().map(|change| change.digest).collect();
-    let earlier_receipts = repository.find_landing_receipts(&branch, digests).await?;
+    let search = repository.find_landing_receipts(&branch, digests);
     let Some(tip) = branch.tip else {
         let build_outcome = |receipt: Option<Receipt>| {
             Ok(receipt.map_or(LandingResult::MissingTarget, |receipt| LandingResult::Unchanged(receipt.oid)))
         };
-        return Ok(Ok(earlier_receipts.into_iter().map(build_outcome).collect()));
+        return Ok(Ok(search.await?.into_iter().map(build_outcome).collect()));
     };
     let tip_pin = repository.pin_objects(vec![tip]).await?;
     if !tip_pin.is_complete() {
         // The branch has been rewritten and collected since the read.
         return Ok(Ok(Vec::new()));
     }
+    // Few requests are repetitions, so the first build does not wait for the search.
+    let no_receipts = vec![None; changes.len()];
+    let (earlier_receipts, mut batch) =
+        tokio::join!(biased; search, run_build(&repository, cache, tip, changes, no_receipts));
+    let earlier_receipts = earlier_receipts?;
+    if earlier_receipts.iter().any(Option::is_some) {
+        drop(batch);
+        batch = run_build(&repository, cache, tip, changes, earlier_receipts).await;
+    }
+    commit_batch(&repository, &branch, changes, batch?).await
+}
 
+/// Runs [`build_batch`] on a blocking thread.
+async fn run_build(
+    repository: &Repository,
+    cache: &mut BranchCache,
+    tip: ObjectId,
+    changes: &mut Vec<QueuedChange>,
+    earlier_receipts: Vec<Option<Receipt>>,
+) -> Result<Batch> {
+    let context = &repository.repositories.context;
     let (mut ancestors, task_changes) = (std::mem::take(&mut cache.ancestors), std::mem::take(changes));
     let reservation = context.memory_budget.create_reservation(ShortagePolicy::WaitOrFail);
     reservation
         .hold_while_small(repository.handle.admission.validation_threads.clone().acquire_owned().await);
     let task_repository = repository.clone();
-    let run_build = move || {
+    let task = move || {
         let result = build_batch(
             &task_repository,
             &reservation,
@@ -119,11 +139,10 @@ async fn try_batch(
         );
         (result, ancestors, task_changes)
     };
-    let (result, ancestors, task_changes) =
-        context.run_in_pool(BlockingPool::NormalPriority, run_build).await;
+    let (result, ancestors, task_changes) = context.run_in_pool(BlockingPool::NormalPriority, task).await;
     *changes = task_changes;
     cache.store_ancestors(context, ancestors);
-    commit_batch(&repository, &branch, changes, result?).await
+    result
 }
 
 /// Applies the first of `changes`, except for those that have one of `earlier_receipts`. Blocks.

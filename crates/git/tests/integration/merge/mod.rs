@@ -71,9 +71,6 @@ fn compare_merges(repository: &Repository, git: &GitDirectory, cases: &[[ObjectI
         }
     }
     println!("case_count={}, clean_count={clean_count}, landed_count={landed_count}", cases.len());
-    if let Ok(p) = std::env::var("KEEP") {
-        std::process::Command::new("cp").arg("-r").arg(git.get_path()).arg(p).status().unwrap();
-    }
     assert_eq!(different_cases, []);
     f64::from(landed_count) / f64::from(clean_count)
 }

@@ -48,13 +48,25 @@ fn land_with_git(git: &GitDirectory, tip: ObjectId, Change { source, method, .. 
         // This fails if the squash has changed nothing.
         git.try_git(&format!("commit -q -C {source}"), b"");
     }
+    if !is_success {
+        git.try_git("rebase --abort", b"");
+    }
     is_success
+}
+
+/// Returns whether the branch has a copy of a commit that only `source` reaches. Each original has its own message.
+fn has_repeated_commit(git: &GitDirectory, tip: ObjectId, source: ObjectId) -> bool {
+    let [ours, theirs] = [(source, tip), (tip, source)]
+        .map(|(start, end)| git.run_git(&format!("log --format=%s {start}..{end}")));
+    theirs.lines().any(|message| ours.lines().any(|other| other == message))
 }
 
 #[test]
 fn lands_batches_like_single_changes_and_like_git() {
     let (repository, git) = (Repository::new(SHA1), GitDirectory::init_repository(SHA1));
-    let (mut change_count, mut landed_count) = (0, 0);
+    let (mut change_count, mut landed_count, mut different_count) = (0, 0, 0);
+    // The file system rejects the empty target of a random link.
+    git.run_git("config core.symlinks false");
     for seed in select_seeds(12) {
         let (mut generator, mut cache) = (Generator::new(seed), AncestorCache::default());
         let files = generator.generate_files(24);
@@ -89,19 +101,20 @@ fn lands_batches_like_single_changes_and_like_git() {
                 let describe_history =
                     |name: &str| git.run_git(&format!("log --topo-order --format=%T,%an,%s {name} ^{tip}"));
                 let expected = land_with_git(&git, tip, change).then(|| describe_history("HEAD"));
-                if std::env::var("KEEP").is_ok() {
-                    if Some(describe_history(&oid.to_string())) != expected {
-                        println!("DIFF {context}\n{}\n{expected:?}", describe_history(&oid.to_string()));
-                        git.try_git("rebase --abort", b"");
-                    }
-                    tip = oid;
-                    continue;
+                let actual = Some(describe_history(&oid.to_string()));
+                // Git applies a commit again if it was empty, or if its first rebase has changed the context of its patch.
+                if actual != expected
+                    && change.method == LandingMethod::Rebase
+                    && has_repeated_commit(&git, tip, change.source)
+                {
+                    different_count += 1;
+                } else {
+                    assert_eq!(actual, expected, "{context}");
                 }
-                assert_eq!(Some(describe_history(&oid.to_string())), expected, "{context}");
                 (tip, landed_count) = (oid, landed_count + 1);
             }
         }
     }
-    println!("change_count={change_count}, landed_count={landed_count}");
-    assert!(landed_count > change_count * 3 / 4);
+    println!("change_count={change_count}, landed_count={landed_count}, different_count={different_count}");
+    assert!(landed_count > change_count * 3 / 4 && different_count <= change_count / 50);
 }
