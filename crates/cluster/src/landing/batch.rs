@@ -7,7 +7,7 @@ use refquorum_git::merge::{AncestorCache, BatchBuilder, MergeError};
 use refquorum_git::{PackData, Reservation, ShortagePolicy};
 use refquorum_types::ObjectId;
 
-use super::outcome::{Failure, LandingResult, Outcome, convert_error, is_rejection};
+use super::outcome::{Failure, LandingResult, Outcome, convert_error, convert_rejection, is_rejection};
 use super::queue::QueuedChange;
 use crate::environment::BlockingPool;
 use crate::repository::landing_receipts::BranchState;
@@ -56,7 +56,7 @@ pub(super) async fn land_batch(cache: &mut BranchCache, mut changes: Vec<QueuedC
             return changes;
         }
         Ok(Err(RefError::Stale { .. })) => return changes,
-        Ok(Err(error)) => Ok(LandingResult::Rejected(error)),
+        Ok(Err(error)) => convert_rejection(error),
         Err(error) => convert_error(error),
     };
     match outcome {
@@ -168,8 +168,7 @@ fn build_batch(
             outcomes.push(Ok(LandingResult::Unchanged(receipt.oid)));
             continue;
         } else if request.old_oid.is_some_and(|expected| expected != old_oid) {
-            let error = RefError::Stale { expected: request.old_oid, actual: Some(old_oid) };
-            outcomes.push(Ok(LandingResult::Rejected(error)));
+            outcomes.push(Ok(LandingResult::Stale { expected: request.old_oid, actual: Some(old_oid) }));
             continue;
         }
         outcomes.push(match builder.add_change(&request.change, &change.source.unreplicated_oids) {

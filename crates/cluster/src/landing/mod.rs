@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::outcome::LandingResult;
-use self::outcome::{Failure, Outcome, convert_error, is_rejection};
+use self::outcome::{Failure, Outcome, convert_error, convert_rejection, is_rejection};
 use self::queue::Queues;
 use crate::encoding::encode_value;
 use crate::repository::{RemoteWriter, StagedCommit};
@@ -106,7 +106,7 @@ async fn stage_source(
     let (target, source) = (&request.target, request.change.source);
     let outcome = match repository.stage_commit(writer, target, source, pack, needs_majority).await {
         Ok(Ok(staged)) => return Ok(Ok(staged)),
-        Ok(Err(error)) => Ok(LandingResult::Rejected(error)),
+        Ok(Err(error)) => convert_rejection(error),
         Err(error) => convert_error(error),
     };
     if is_rejection(&outcome) {

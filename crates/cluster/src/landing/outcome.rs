@@ -21,7 +21,13 @@ pub enum LandingResult {
     MissingTarget,
     /// Has the message, which names the limit.
     LimitExceeded(String),
-    Rejected(RefError),
+    MissingObject(ObjectId),
+    /// The tip differs from the request's `old_oid`.
+    Stale {
+        expected: Option<ObjectId>,
+        actual: Option<ObjectId>,
+    },
+    ReadOnly,
 }
 
 /// An [`Error`] in a form for a peer.
@@ -44,7 +50,7 @@ pub(super) type Outcome = Result<LandingResult, Failure>;
 pub(super) fn convert_error(error: Error) -> Outcome {
     Err(match error {
         Error::Git(GitError::MissingObject { oid }) => {
-            return Ok(LandingResult::Rejected(RefError::MissingObject { oid }));
+            return Ok(LandingResult::MissingObject(oid));
         }
         Error::Git(GitError::LimitExceeded { .. }) => {
             return Ok(LandingResult::LimitExceeded(error.to_string()));
@@ -61,6 +67,17 @@ pub(super) fn convert_error(error: Error) -> Outcome {
         Error::NoQuorum(message) => Failure::Unavailable(message),
         error => Failure::Unavailable(error.to_string()),
     })
+}
+
+pub(super) fn convert_rejection(error: RefError) -> Outcome {
+    match error {
+        RefError::MissingObject { oid } => Ok(LandingResult::MissingObject(oid)),
+        RefError::ReadOnly => Ok(LandingResult::ReadOnly),
+        RefError::TooManyRefs { .. } | RefError::ScopeFull { .. } => {
+            Ok(LandingResult::LimitExceeded(error.to_string()))
+        }
+        error => Err(Failure::InvalidRequest(error.to_string())),
+    }
 }
 
 /// Returns whether the cause of `outcome` is the content of a request, and not the state of the cluster or a token.

@@ -1,7 +1,7 @@
 //! Lands a stored commit on a branch.
 
 use http::StatusCode;
-use refquorum_cluster::{LandingRequest, LandingResult, RefUpdate, Repository, RequestDigest};
+use refquorum_cluster::{LandingRequest, LandingResult, RefError, RefUpdate, Repository, RequestDigest};
 use refquorum_git::merge::{Change, LandingMethod};
 use refquorum_types::{ObjectId, RefName};
 use serde::{Deserialize, Serialize};
@@ -94,7 +94,11 @@ pub(crate) fn convert_result(
         LandingResult::LimitExceeded(message) => {
             Error::new(StatusCode::UNPROCESSABLE_ENTITY, "limit_exceeded", message)
         }
-        LandingResult::Rejected(error) => Error::from_ref_error(target, &error),
+        LandingResult::MissingObject(oid) => Error::from_ref_error(target, &RefError::MissingObject { oid }),
+        LandingResult::Stale { expected, actual } => {
+            Error::from_ref_error(target, &RefError::Stale { expected, actual })
+        }
+        LandingResult::ReadOnly => Error::from_ref_error(target, &RefError::ReadOnly),
     })
 }
 

@@ -84,7 +84,7 @@ pub struct RefUpdate {
 }
 
 /// Why one update was rejected. It did not happen and never will.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RefError {
     #[error("stale ref: cannot lock ref: expected {}, actual {}", describe_oid(.expected), describe_oid(.actual))]
     Stale { expected: Option<ObjectId>, actual: Option<ObjectId> },
