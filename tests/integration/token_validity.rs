@@ -77,14 +77,19 @@ fn proposes_no_waiting_transaction_after_the_revocation() {
 
 /// A node whose clocks stood still cannot tell how old its last barrier is.
 #[test]
-fn proposes_no_write_without_a_barrier_that_follows_its_request() {
+fn votes_for_no_write_that_no_majority_has_confirmed_after_its_request() {
     let cluster = TestCluster::start_private(SMALL_CLUSTER);
     let remote = cluster.create_remote();
     let oid = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "1"));
     let agent = remote.issue_token(&["refs/heads/work"], 3600);
     agent.read_push_advertisement(WEST_1);
     cluster.partition_nodes(&[WEST_1]).unwrap();
-    agent.update_refs(WEST_1, &[("refs/heads/work", None, Some(&oid))]).expect_status(503);
+    let status = agent.update_refs(WEST_1, &[("refs/heads/work", None, Some(&oid))]).status;
+    assert!([503, 504].contains(&status), "status={status}");
+    revoke_token(&cluster, EAST_1, &agent.token);
+    cluster.heal_partition().unwrap();
+    // The read would commit the write if west-1 had voted for it.
+    assert!(!remote.wait_for_refs(WEST_1).contains_key("refs/heads/work"));
 }
 
 #[test]

@@ -19,6 +19,7 @@ use refquorum_storage::Storage;
 use refquorum_types::NodeId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use self::diverged_names::DivergedNames;
@@ -35,6 +36,8 @@ use crate::{Error, Result, StartError};
 
 pub(crate) const BALLOT_CEILING_KEY: &[u8] = b"ballot_ceiling";
 const GENERATION_KEY: &[u8] = b"generation";
+/// Bounds the messages and packs that wait for endorsements in all replicas of a node.
+const MAX_UNCONFIRMED_BYTES: usize = 64 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct Counters {
@@ -44,6 +47,8 @@ pub(crate) struct Counters {
     pub fetched_bytes: Counter,
     pub failed_fetches: Counter,
     pub validated_packs: Counter,
+    pub endorsed_updates: Counter,
+    pub endorsement_fallbacks: Counter,
     pub collections: Counter,
     pub copied_repositories: Counter,
     pub copied_bytes: Counter,
@@ -62,6 +67,8 @@ pub(crate) async fn write_metadata(storage: &Storage, key: &[u8], value: &impl S
 pub struct NodeContext {
     pub config: NodeConfig,
     pub memory_budget: Arc<MemoryBudget>,
+    /// The remaining part of [`MAX_UNCONFIRMED_BYTES`].
+    pub(crate) unconfirmed_bytes: Arc<Semaphore>,
     pub(crate) node_id: NodeId,
     pub(crate) environment: Arc<dyn Environment>,
     pub storage: Arc<Storage>,
@@ -105,6 +112,7 @@ impl NodeContext {
         let ballot_ceiling = read_metadata(&storage, BALLOT_CEILING_KEY)?.unwrap_or(0);
         Ok(Arc::new(Self {
             ballot_clock: BallotClock::new(environment.generate_random(), ballot_ceiling),
+            unconfirmed_bytes: Arc::new(Semaphore::new(MAX_UNCONFIRMED_BYTES)),
             memory_budget: MemoryBudget::new(config.limits.memory_budget),
             diverged_names: DivergedNames::load_stored(&storage)?,
             incomplete_replicas: IncompleteReplicas::load_stored(storage.clone())?,

@@ -113,6 +113,17 @@ impl NodeContext {
         self.complete_check(token, self.confirm_expiry(token.expiry_rule, token.get_expiry_time()).await)
     }
 
+    /// Checks `credential` against this node's revocation list and its own clock. If three seats pass this after the
+    /// arrival of a request, no earlier revocation covers the token, and three fresh clocks say that it is valid.
+    pub(crate) fn endorses_credential(&self, credential: Credential) -> bool {
+        credential.0.is_none_or(|token| {
+            let RevocationKey { id, expires_at } = token.get_revocation_key();
+            let has_expired = token.expiry_rule != ExpiryRule::Unchecked
+                && self.get_system_time() >= token.get_expiry_time();
+            !has_expired && !self.is_token_revoked(id, expires_at)
+        })
+    }
+
     /// A revocation takes precedence over an undecided `expiry_result`.
     fn complete_check(&self, token: &VerifiedToken, expiry_result: Result<()>) -> Result<()> {
         self.check_key(token.key)?;

@@ -22,7 +22,10 @@ pub(crate) fn open_storage(options: StorageOptions, now: SystemTime) -> Result<A
         result => return Ok(result?),
     };
     let unix_time = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
-    let directory = options.data_directory.join(format!("{QUARANTINE_PREFIX}{unix_time}"));
+    // A clock that has stopped or gone back can repeat the time of an earlier directory.
+    let mut paths =
+        (unix_time..).map(|number| options.data_directory.join(format!("{QUARANTINE_PREFIX}{number}")));
+    let directory = paths.find(|path| !path.exists()).expect("the range is unbounded");
     tracing::error!(
         %detail,
         quarantine_directory = %directory.display(),

@@ -13,7 +13,8 @@ use crate::proposer::{HostProposal, Progress};
 use crate::recovery::{collect_undecided_votes, select_votes};
 use crate::transaction::Status;
 use crate::{
-    Ballot, Host, Message, Priority, Replica, Transaction, UpdateOutcome, UpdateRequest, Vote, Write,
+    Ballot, Host, Message, Priority, Replica, Submission, Transaction, UpdateOutcome, UpdateRequest, Vote,
+    Write,
 };
 
 /// A reservation must last until a client has fetched the ref's value, rebased and pushed. It is also limited to a
@@ -44,7 +45,11 @@ impl<H: Host> Replica<H> {
         proposal.truncation_count = self.host.get_truncation_count();
         self.held_ballots
             .observe_truncation_count(proposal.truncation_count, self.host.get_ballot_clock().get_round());
-        if proposal.priority == Priority::Normal && proposal.needs_lock() && proposal.transaction.is_none() {
+        if proposal.priority == Priority::Normal
+            && proposal.needs_lock()
+            && proposal.transaction.is_none()
+            && self.may_omit_prepare(proposal)
+        {
             if let Some(prepared) = self.find_held_ballot(&proposal.names) {
                 self.held_ballots.remove_ballot(&prepared);
                 return self.propose_own_transaction(proposal, prepared);
@@ -56,8 +61,7 @@ impl<H: Host> Replica<H> {
                 let Some(transaction) = self.build_own_transaction(&proposal.goal) else {
                     return Some(UpdateOutcome::Superseded);
                 };
-                self.delegate_transaction(proposal, transaction, seat);
-                return None;
+                return self.delegate_transaction(proposal, transaction, seat);
             }
         }
         let priority = proposal.priority;
@@ -127,7 +131,7 @@ impl<H: Host> Replica<H> {
         }
         let transactions: Vec<_> = select_votes(votes).into_iter().map(|vote| vote.transaction).collect();
         for transaction in &transactions {
-            self.send_accept(proposal, ballot, transaction.clone());
+            self.send_recovered_accept(proposal, ballot, transaction.clone());
         }
         let expires_at = self.now + self.settings.ballot_lifetime;
         let prepared = PreparedBallot { ballot, names: proposal.names.clone(), expires_at };
@@ -195,26 +199,36 @@ impl<H: Host> Replica<H> {
             self.held_ballots.insert_ballot(prepared);
             return Some(UpdateOutcome::Superseded);
         };
-        if proposal.transaction.replace(transaction.clone()).is_none() {
-            proposal.proposed_at = self.now;
-        }
-        self.send_accept(proposal, prepared.ballot, transaction);
+        let accept = self.prepare_accept(proposal, prepared.ballot, transaction);
         self.start_phase(proposal, Phase::Accepting { prepared });
-        None
+        self.submit_transaction(proposal, accept)
     }
 
-    fn send_accept(&mut self, proposal: &HostProposal<H>, ballot: Ballot, transaction: Arc<Transaction>) {
+    /// A reported vote proves that `transaction` is confirmed, so its Accept needs no endorsements.
+    fn send_recovered_accept(
+        &mut self,
+        proposal: &mut HostProposal<H>,
+        ballot: Ballot,
+        transaction: Arc<Transaction>,
+    ) {
+        let is_own = proposal.transaction.as_ref().is_some_and(|own| own.id == transaction.id);
+        if is_own {
+            proposal.confirmed_id = Some(transaction.id);
+        }
+        let accept = self.prepare_accept(proposal, ballot, transaction);
+        self.send_confirmed(accept, proposal.get_request().filter(|_| is_own));
+    }
+
+    /// Returns the Accept of `transaction`, and assigns its votes and refusals to `proposal`.
+    fn prepare_accept(
+        &mut self,
+        proposal: &HostProposal<H>,
+        ballot: Ballot,
+        transaction: Arc<Transaction>,
+    ) -> Submission {
         self.get_tally_mut(transaction.id, ballot).proposal = Some(proposal.id);
-        let attachment = match (&proposal.goal, &proposal.transaction) {
-            (Goal::Update { request, .. }, Some(own)) if own.id == transaction.id => {
-                Some(request.attachment.clone())
-            }
-            _ => None,
-        };
         let broadcast = !self.has_near_majority();
         let accept_time = self.host.get_accept_time(proposal.truncation_count);
-        let vote = Vote { ballot, transaction, accept_time };
-        let message = Message::Accept { vote, broadcast, is_relayed: attachment.is_none() };
-        self.send_with_attachment(&self.list_nodes(), message, attachment.unwrap_or_default());
+        Submission::Accept { vote: Vote { ballot, transaction, accept_time }, broadcast }
     }
 }

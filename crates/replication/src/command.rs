@@ -49,6 +49,10 @@ pub struct UpdateRequest {
     pub latest_transaction: Option<Arc<std::sync::Mutex<Option<Arc<Transaction>>>>>,
     /// Evaluated directly before a transaction is first sent. If it fails, the outcome is `Superseded`.
     pub authorization: Option<Authorization>,
+    /// Set if no barrier has preceded the update. No replica then stores `attachment` or votes before three have
+    /// checked the version of `guard`, whose name has one component, and have passed these bytes to
+    /// [`Host::check_conditions`](crate::Host::check_conditions). If too few do, the outcome is that of a settlement.
+    pub conditions: Option<Bytes>,
 }
 
 /// Returns whether the caller of an update may still write. It must not call into the replica.
@@ -85,8 +89,8 @@ pub enum UpdateOutcome {
     Rejected(Vec<(usize, Rejection)>),
     /// Did not happen and never will: no majority answered in time, or other updates held it up.
     Refused,
-    /// Did not happen and never will: the fixed transaction or the authorization is outdated, although
-    /// the commands may still pass.
+    /// Did not happen and never will: the fixed transaction, the authorization or the conditions are outdated,
+    /// although the commands may still pass.
     Superseded,
     /// May have happened, or may still happen.
     Unknown,

@@ -11,7 +11,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::name_index::compute_minimal_cover;
 use crate::proposal::{Goal, Phase, Proposal};
-use crate::{Host, Message, Priority, Replica, Transaction};
+use crate::proposer::Progress;
+use crate::{Host, Priority, Replica, Submission, Transaction};
 
 /// A larger transaction takes longer to process at one more replica than the round trip that it would save.
 const MAX_DELEGATED_WEIGHT: usize = 512;
@@ -53,24 +54,19 @@ impl<H: Host> Replica<H> {
         proposal: &mut Proposal<H::UpdateToken>,
         transaction: Arc<Transaction>,
         seat: usize,
-    ) {
-        let Goal::Update { request, .. } = &proposal.goal else { unreachable!("only updates are delegated") };
-        let (delegate, attachment) = (self.group.seats[seat].node, request.attachment.clone());
+    ) -> Progress {
+        let delegate = self.group.seats[seat].node;
         let allowance = self.settings.lag_timeout + self.get_size_allowance(proposal.weight);
         let timeout_at = self.now + self.add_round_trips(allowance, 2);
         self.proposals.set_phase(proposal, Phase::Delegated, timeout_at);
-        proposal.transaction = Some(transaction.clone());
-        proposal.proposed_at = self.now;
-        self.catch_up.peers[seat].unanswered_since.get_or_insert(self.now);
-        self.send_with_attachment(
-            &self.list_nodes(),
-            Message::Delegate { delegate, transaction },
-            attachment,
-        );
+        let progress = self.submit_transaction(proposal, Submission::Delegate { delegate, transaction });
+        if progress.is_none() {
+            self.catch_up.peers[seat].unanswered_since.get_or_insert(self.now);
+        }
+        progress
     }
 
     pub(crate) fn handle_delegation(&mut self, delegate: NodeId, transaction: Arc<Transaction>) {
-        self.verifications.mark_verified(transaction.id);
         if delegate != self.host.get_node_id() {
             return;
         }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AcceptTime, BallotClock, Divergence, Message, ReadError, Registers, ReplacedValue, Sequence,
-    StoredRegister, Transaction, TransactionId, UpdateOutcome, Value, Vote,
+    StoredRegister, Transaction, TransactionId, Unconfirmed, UpdateOutcome, Value, Vote,
 };
 
 /// Time since an arbitrary origin.
@@ -76,6 +76,8 @@ pub trait Host {
     type ReadToken;
     /// Identifies an update to its caller.
     type UpdateToken;
+    /// The memory and the pins of one [`Unconfirmed`] message. Dropping it releases them.
+    type Reservation;
 
     fn get_time(&self) -> Timestamp;
 
@@ -115,8 +117,19 @@ pub trait Host {
     fn allocate_sequence(&mut self) -> Sequence;
 
     /// Sends `message` to peers. It may be lost, duplicated or reordered. A receiving host stores the
-    /// objects of a non-empty `attachment`, if it can, before it delivers the message.
+    /// objects of a non-empty `attachment`, if it can, before it delivers any message but [`Message::Unconfirmed`].
     fn send_message(&mut self, peers: &[NodeId], epoch: Epoch, message: Message, attachment: Bytes);
+
+    /// Returns `None` if `message` does not fit beside the others that wait for endorsements.
+    fn reserve_memory(&mut self, message: &Unconfirmed) -> Option<Self::Reservation>;
+
+    /// Returns whether the [conditions](crate::UpdateRequest::conditions) of the reserved message hold on this node
+    /// now. If so, `reservation` pins the objects that they require.
+    fn check_conditions(&mut self, reservation: &mut Self::Reservation) -> bool;
+
+    /// Stores the objects of a confirmed transaction, if it can. Whatever the result, the host then calls
+    /// [`Replica::handle_store_end`](crate::Replica::handle_store_end), with the objects pinned.
+    fn store_attachment(&mut self, id: TransactionId, attachment: Bytes, reservation: Self::Reservation);
 
     /// Returns whether `peer` has yet to process a large message of this replica.
     fn is_sending_large_message(&self, peer: NodeId) -> bool;

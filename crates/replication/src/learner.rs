@@ -53,6 +53,7 @@ impl<H: Host> Replica<H> {
     }
 
     pub(crate) fn handle_accepted(&mut self, seat: usize, ballot: Ballot, id: TransactionId) {
+        self.confirm_transaction(id);
         let tally = self.get_tally_mut(id, ballot);
         if !tally.voters.insert_seat(seat) || tally.voters.count_seats() != QUORUM_SIZE {
             return;
@@ -66,6 +67,7 @@ impl<H: Host> Replica<H> {
 
     /// Notes that a transaction is committed. An unknown one is ignored: catch-up delivers its effect.
     pub(crate) fn mark_committed(&mut self, id: TransactionId) {
+        self.confirm_transaction(id);
         if let Some(pending) = self.pending.by_id.get_mut(&id) {
             pending.is_committed = true;
             self.woken_transactions.insert(id);
@@ -89,6 +91,7 @@ impl<H: Host> Replica<H> {
             }
             _ if !pending.is_committed && pending.open_accept.is_none() => {}
             Status::Ahead => self.schedule_catch_up(),
+            Status::Ready if self.endorsements.storing_ids.contains(&id) => {}
             Status::Ready => {
                 let has_space = self.has_space_for_transaction(&self.pending.by_id[&id]);
                 let oids = self.collect_required_oids(&transaction);

@@ -25,6 +25,7 @@ impl<H: Host> Replica<H> {
             && self.recent_commits.is_empty()
             && self.divergence.is_none()
             && self.tallies.is_empty()
+            && self.endorsements.is_empty()
             && self.promises.is_empty()
             && self.held_ballots.is_empty());
         if self.own_seat.is_some()
@@ -42,6 +43,7 @@ impl<H: Host> Replica<H> {
         self.announce_divergence();
         self.store_cursors();
         self.expire_proposals_without_majority();
+        self.expire_endorsements();
         self.held_ballots.remove_expired(now);
         self.recent_commits.remove_expired(now);
         self.promises.forget_promises(now.saturating_sub(2 * self.settings.ballot_lifetime));

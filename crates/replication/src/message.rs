@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use refquorum_types::{NodeId, RefName};
 use serde::{Deserialize, Serialize};
 
@@ -134,4 +135,51 @@ pub enum Message {
     Diverged(Divergence),
     /// Sent by the host for a barrier that it will deliver once it has loaded its replica.
     Loading,
+    /// Implies the sender's endorsement. The receiving host must not store its attachment.
+    Unconfirmed(Box<Unconfirmed>),
+    /// The sender has checked the guards and conditions of these transactions after it received them. A host may
+    /// concatenate the messages of one epoch.
+    Endorsements(Vec<TransactionId>),
+    /// Tells the coordinator that the sender does not endorse the transaction.
+    Objection {
+        transaction: TransactionId,
+    },
+    /// Three seats have endorsed the transaction.
+    Confirmation {
+        transaction: TransactionId,
+    },
+}
+
+/// A [`Message::Accept`] or [`Message::Delegate`] of a coordinator's own transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Submission {
+    Accept { vote: Vote, broadcast: bool },
+    Delegate { delegate: NodeId, transaction: Arc<Transaction> },
+}
+
+impl Submission {
+    pub fn get_transaction(&self) -> &Arc<Transaction> {
+        let (Self::Accept { vote: Vote { transaction, .. }, .. } | Self::Delegate { transaction, .. }) = self;
+        transaction
+    }
+
+    pub fn into_message(self, is_relayed: bool) -> Message {
+        match self {
+            Self::Accept { vote, broadcast } => Message::Accept { vote, broadcast, is_relayed },
+            Self::Delegate { delegate, transaction } => Message::Delegate { delegate, transaction },
+        }
+    }
+}
+
+/// A submission that takes effect only after three endorsements.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unconfirmed {
+    pub submission: Submission,
+    /// An endorser has no version of this register above the read set, and no vote that writes it.
+    pub guard_name: Option<RefName>,
+    /// Interpreted only by [`Host::check_conditions`](crate::Host::check_conditions).
+    pub conditions: Bytes,
+    /// It travels beside the encoded message, and the receiving host sets this field.
+    #[serde(skip)]
+    pub attachment: Bytes,
 }

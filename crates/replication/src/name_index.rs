@@ -166,6 +166,11 @@ impl<K: Copy + Ord> NameIndex<K> {
         }
     }
 
+    /// Returns the keys of exactly `name`.
+    pub fn get_keys(&self, name: &RefName) -> &[K] {
+        self.0.get_key_value(name.as_str()).map_or(&[], |(_, keys)| keys)
+    }
+
     /// Returns the distinct keys, sorted, whose names overlap one of `names`.
     pub fn find_overlapping<'a>(&self, names: impl IntoIterator<Item = &'a RefName>) -> SmallVec<[K; 4]> {
         let mut found_keys = SmallVec::<[K; 4]>::new();

@@ -67,6 +67,10 @@ pub(crate) struct Proposal<T> {
     pub phase: Phase,
     /// The proposal's own transaction, from its first Accept or its delegation until it is superseded.
     pub transaction: Option<Arc<Transaction>>,
+    /// The own transaction that is known to have three endorsements.
+    pub confirmed_id: Option<TransactionId>,
+    /// Set when an update ends for lack of endorsements. Its caller gets the outcome of this transaction's settlement.
+    pub withdrawn_transaction: Option<Arc<Transaction>>,
     /// Set by the change of the registers that supersedes `transaction`.
     pub resolution: Option<Resolution>,
     /// The outcome of the transaction of [`Goal::Settle`], if a recent commit has shown it.
@@ -106,6 +110,13 @@ impl<T> Proposal<T> {
         match self.goal {
             Goal::Settle(..) => self.settled_resolution = Some(resolution),
             _ => self.resolution = Some(resolution),
+        }
+    }
+
+    pub fn get_request(&self) -> Option<&UpdateRequest> {
+        match &self.goal {
+            Goal::Update { request, .. } => Some(request),
+            _ => None,
         }
     }
 

@@ -49,10 +49,12 @@ impl<H: Host> Replica<H> {
     /// Decides a transaction that another node may have proposed. The outcome is `Committed`, `Superseded`
     /// or `Unknown`.
     pub fn start_settlement(&mut self, transaction: Arc<Transaction>, token: H::UpdateToken) {
-        self.run_step(|replica| {
-            let names = compute_minimal_cover(transaction.iterate_names().cloned());
-            replica.start_proposal(Goal::Settle(transaction, Some(token)), names, Priority::Normal);
-        });
+        self.run_step(|replica| replica.queue_settlement(transaction, token));
+    }
+
+    fn queue_settlement(&mut self, transaction: Arc<Transaction>, token: H::UpdateToken) {
+        let names = compute_minimal_cover(transaction.iterate_names().cloned());
+        self.start_proposal(Goal::Settle(transaction, Some(token)), names, Priority::Normal);
     }
 
     /// Tries once to hold a ballot for `name` and its directory, so that an update there needs no Prepare.
@@ -93,6 +95,8 @@ impl<H: Host> Replica<H> {
             names,
             phase: Phase::Queued,
             transaction: None,
+            confirmed_id: None,
+            withdrawn_transaction: None,
             resolution: None,
             settled_resolution: None,
             has_lock: false,
@@ -134,7 +138,10 @@ impl<H: Host> Replica<H> {
             self.send_message(&self.list_nodes(), Message::Release { proposer, names: proposal.names });
         }
         match proposal.goal {
-            Goal::Update { token, .. } => self.host.complete_update(token, outcome),
+            Goal::Update { token, .. } => match proposal.withdrawn_transaction {
+                Some(transaction) => self.queue_settlement(transaction, token),
+                None => self.host.complete_update(token, outcome),
+            },
             Goal::Settle(transaction, Some(token)) => {
                 let find_resolution = || transaction.find_resolution(&self.committed.registers, None);
                 let outcome = match proposal.settled_resolution.or_else(find_resolution) {
@@ -286,6 +293,9 @@ impl<H: Host> Replica<H> {
 
     /// Discards the ballot after a refusal or a timeout, and waits for a random time.
     pub(crate) fn end_attempt(&mut self, proposal: &mut HostProposal<H>) -> Progress {
+        if let Some(outcome) = self.withdraw_after_objection(proposal) {
+            return Some(outcome);
+        }
         // Of several replicas that settle a large transaction, only the one with the highest ballot continues.
         let is_outbid = matches!(proposal.goal, Goal::Settle(_, None))
             && proposal.weight > MAX_SMALL_WEIGHT

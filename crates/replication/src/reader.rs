@@ -91,6 +91,8 @@ pub(crate) struct Reads<T> {
     /// When a peer was last loading its replica, or a large transaction was pending. Either delays barrier replies.
     /// After a large promise or commit, it is the future time by which the peers should have processed it.
     pub delayed_at: Timestamp,
+    /// A time at or before the start of the latest complete barrier.
+    pub last_barrier_at: Option<Timestamp>,
 }
 
 impl<T> Default for Reads<T> {
@@ -106,6 +108,7 @@ impl<T> Default for Reads<T> {
             retry_at: None,
             blocked_check_at: None,
             delayed_at: Timestamp::ZERO,
+            last_barrier_at: None,
         }
     }
 }
@@ -296,6 +299,7 @@ impl<H: Host> Replica<H> {
             self.reads.retry_at = Some(self.now + self.add_round_trips(self.settings.barrier_hedge_delay, 2));
         }
         let check_at = self.now + self.add_round_trips(self.settings.lag_timeout, 2);
+        self.reads.last_barrier_at = barrier.reads.last().map(|read| read.started_at);
         let is_lagging = self.is_lagging();
         for read in barrier.reads {
             let limit = if is_lagging && read.fails_while_lagging() { 1 } else { usize::MAX };

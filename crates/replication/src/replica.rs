@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use crate::catch_up::CatchUp;
 use crate::committed::Committed;
+use crate::endorsement::Endorsements;
 use crate::held_ballots::HeldBallots;
 use crate::learner::Tally;
 use crate::outcome::RecentCommits;
@@ -52,6 +53,7 @@ pub struct Replica<H: Host> {
     pub(crate) tallies: BTreeMap<(TransactionId, Ballot), Tally>,
     pub(crate) proposals: Proposals<H::UpdateToken>,
     pub(crate) held_ballots: HeldBallots,
+    pub(crate) endorsements: Endorsements<H::Reservation>,
     pub(crate) reads: Reads<H::ReadToken>,
     pub(crate) catch_up: CatchUp,
     pub(crate) verifications: Verifications,
@@ -96,6 +98,7 @@ impl<H: Host> Replica<H> {
             tallies: BTreeMap::new(),
             proposals: Proposals::default(),
             held_ballots: HeldBallots::default(),
+            endorsements: Endorsements::default(),
             reads: Reads::default(),
             catch_up: CatchUp::new(stored.cursors, latest_sequence),
             verifications: Verifications::default(),
@@ -125,6 +128,7 @@ impl<H: Host> Replica<H> {
             || self.proposals.has_updates()
             || self.catch_up.is_fetching()
             || self.verifications.is_running()
+            || !self.endorsements.storing_ids.is_empty()
             || !self.unsynced_messages.is_empty()
     }
 
@@ -154,7 +158,11 @@ impl<H: Host> Replica<H> {
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
         let deadlines =
             [self.proposals.get_next_deadline(), self.reads.get_next_deadline(), self.catch_up.check_at];
-        deadlines.into_iter().chain([self.maintenance_at]).flatten().min()
+        deadlines
+            .into_iter()
+            .chain([self.endorsements.get_next_deadline(), self.maintenance_at])
+            .flatten()
+            .min()
     }
 
     /// Handles a message that `sender` sent in `epoch`. Messages of other epochs are ignored.
@@ -187,6 +195,7 @@ impl<H: Host> Replica<H> {
     pub fn handle_timeout(&mut self) {
         self.run_step(|replica| {
             replica.expire_proposals();
+            replica.send_due_confirmations();
             replica.expire_reads();
             replica.check_catch_up();
             replica.run_maintenance();
@@ -236,14 +245,22 @@ impl<H: Host> Replica<H> {
             }
             Message::Promise(promise) => self.handle_promise(seat, promise),
             Message::Accept { vote, broadcast, is_relayed } => {
+                self.confirm_transaction(vote.transaction.id);
                 self.handle_accept(seat, vote, broadcast, is_relayed)
             }
+            Message::Unconfirmed(message) => self.handle_unconfirmed(seat, *message),
+            Message::Endorsements(ids) => ids.into_iter().for_each(|id| self.count_endorsement(seat, id)),
+            Message::Objection { transaction } => self.handle_objection(seat, transaction),
+            Message::Confirmation { transaction } => self.confirm_transaction(transaction),
             Message::Accepted { ballot, transaction } => self.handle_accepted(seat, ballot, transaction),
             Message::Refusal { ballot, transaction, round, floor } => {
                 self.held_ballots.discard_rounds(floor);
                 self.handle_refusal(seat, ballot, transaction, round)
             }
-            Message::Delegate { delegate, transaction } => self.handle_delegation(delegate, transaction),
+            Message::Delegate { delegate, transaction } => {
+                self.verifications.mark_verified(transaction.id);
+                self.handle_delegation(delegate, transaction)
+            }
             Message::Commit { transaction } => self.mark_committed(transaction),
             Message::OutcomeQuery { proposal, transaction } => {
                 self.handle_outcome_query(seat, proposal, &transaction)
@@ -277,6 +294,7 @@ impl<H: Host> Replica<H> {
         (self.group, self.own_seat) = (group, own_seat);
         self.held_ballots = HeldBallots::default();
         self.tallies.clear();
+        self.endorsements.discard_epoch_state();
         for pending in self.pending.by_id.values_mut() {
             pending.open_accept = None;
         }

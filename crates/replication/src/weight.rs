@@ -47,6 +47,7 @@ impl Message {
                 let vote_weights = promise.votes.iter().map(|vote| vote.transaction.compute_weight());
                 sum_name_weights(promise.versions.iter().map(|(name, ..)| name)) + vote_weights.sum::<usize>()
             }
+            Self::Unconfirmed(message) => message.submission.get_transaction().compute_weight(),
             Self::Accept { vote, .. } => vote.transaction.compute_weight(),
             Self::Delegate { transaction, .. } | Self::OutcomeQuery { transaction, .. } => {
                 transaction.compute_weight()
@@ -66,6 +67,9 @@ impl Message {
             | Self::Barrier(_)
             | Self::Outcome { .. }
             | Self::Diverged(_)
+            | Self::Endorsements(_)
+            | Self::Objection { .. }
+            | Self::Confirmation { .. }
             | Self::Loading => 0,
         }
     }

@@ -12,6 +12,7 @@ use refquorum_replication::{
 use refquorum_types::{QUORUM_SIZE, SEAT_COUNT};
 
 use crate::disk::Image;
+use crate::endorsements::EndorsementModel;
 use crate::model::{
     ByName, Model, NAMES, are_overlapping, find_name_conflict, get_name_index, is_affected, is_in_directory,
 };
@@ -38,7 +39,7 @@ impl std::error::Error for Violation {}
 pub type OperationId = usize;
 
 #[derive(Clone, Debug)]
-#[expect(clippy::large_enum_variant, reason = "a schedule has few operations")]
+#[expect(clippy::large_enum_variant, reason = "most operations are updates")]
 pub(crate) enum Input {
     Read(Selector),
     Update(UpdateRequest),
@@ -69,6 +70,7 @@ pub struct Operation {
 #[derive(Default)]
 pub(crate) struct Checker {
     pub model: Model,
+    pub endorsements: EndorsementModel,
     /// Set by a script that rewrites disks. Only the closure of the objects is then checked.
     pub is_model_void: bool,
     pub operations: Vec<Operation>,
@@ -124,6 +126,9 @@ impl Checker {
 
     /// Counts a durable vote, and returns whether it makes its transaction chosen for the first time.
     pub fn count_vote(&mut self, node: usize, vote: &Vote) -> bool {
+        if let Some(&id) = self.operations_by_transaction.get(&vote.transaction.id) {
+            self.check_stored_update(node, id);
+        }
         let voters = self.voters.entry((vote.transaction.id, vote.ballot)).or_default();
         voters.insert(node);
         let is_chosen = voters.len() >= QUORUM_SIZE && self.chosen_ids.insert(vote.transaction.id);

@@ -1,8 +1,8 @@
 //! The [`Host`] of a simulated node. It queues the replica's effects for the event loop.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,14 +10,24 @@ use bytes::Bytes;
 use rand::RngExt;
 use refquorum_replication::{
     BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence, Timestamp, Transaction,
-    TransactionId, UpdateOutcome, Value,
+    TransactionId, Unconfirmed, UpdateOutcome, Value,
 };
 use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId, RefName};
 
 use crate::disk::{Disk, Entry};
+use crate::endorsements::{Conditions, Invalidations};
 use crate::full_disks::FreeSpace;
 use crate::objects::{ObjectSet, build_object_set};
 use crate::{Envelope, NODE_COUNT, OperationId, Random};
+
+/// Low enough that some schedules reach it.
+const MAX_RESERVATION_COUNT: usize = 12;
+
+#[derive(Debug)]
+pub(crate) struct Reservation {
+    pub conditions: Conditions,
+    pinned_objects: Rc<Cell<ObjectSet>>,
+}
 
 pub(crate) enum Effect {
     Send(Envelope),
@@ -31,6 +41,8 @@ pub(crate) enum Effect {
     Sync(LogPosition),
     Fetch(FetchRequest),
     Verify(TransactionId),
+    PinPrerequisites(OperationId),
+    Store(TransactionId, Bytes, Reservation),
     CompleteRead(OperationId, Result<Registers, ReadError>),
     CompleteUpdate(OperationId, UpdateOutcome),
 }
@@ -53,6 +65,9 @@ pub(crate) struct Machine {
     pub free_space: FreeSpace,
     /// The epoch that began with the last reboot on an intact disk.
     pub reboot_epoch: Option<Epoch>,
+    pub invalidations: Invalidations,
+    /// The pinned objects of each [`Reservation`].
+    pub reservations: Vec<Weak<Cell<ObjectSet>>>,
 }
 
 impl Machine {
@@ -89,6 +104,7 @@ impl SimulatedHost {
 impl Host for SimulatedHost {
     type ReadToken = OperationId;
     type UpdateToken = OperationId;
+    type Reservation = Reservation;
 
     fn get_time(&self) -> Timestamp {
         self.machine.borrow().local_time
@@ -128,6 +144,34 @@ impl Host for SimulatedHost {
             let envelope = Envelope { sender, receiver: peer.0 as usize, epoch, message, attachment };
             self.queue_effect(Effect::Send(envelope));
         }
+    }
+
+    fn reserve_memory(&mut self, message: &Unconfirmed) -> Option<Reservation> {
+        let reservations = &mut self.machine.borrow_mut().reservations;
+        reservations.retain(|reservation| reservation.strong_count() > 0);
+        (reservations.len() < MAX_RESERVATION_COUNT).then(|| {
+            let pinned_objects = Rc::default();
+            reservations.push(Rc::downgrade(&pinned_objects));
+            Reservation { conditions: Conditions::decode_bytes(&message.conditions), pinned_objects }
+        })
+    }
+
+    fn check_conditions(&mut self, reservation: &mut Reservation) -> bool {
+        let Conditions { operation_id, token, erasure_count, prerequisites } = reservation.conditions;
+        let mut machine = self.machine.borrow_mut();
+        let are_satisfied = machine.invalidations.revocation_count <= token
+            && machine.invalidations.erasure_count <= erasure_count
+            && prerequisites & !machine.disk.current.objects == 0;
+        if are_satisfied {
+            machine.record_touch(prerequisites);
+            reservation.pinned_objects.set(prerequisites);
+            machine.effects.push(Effect::PinPrerequisites(operation_id));
+        }
+        are_satisfied
+    }
+
+    fn store_attachment(&mut self, id: TransactionId, attachment: Bytes, reservation: Reservation) {
+        self.queue_effect(Effect::Store(id, attachment, reservation));
     }
 
     fn is_sending_large_message(&self, peer: NodeId) -> bool {

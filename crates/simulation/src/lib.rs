@@ -17,6 +17,7 @@ mod checker;
 mod command_line;
 mod disk;
 mod divergence;
+mod endorsements;
 mod faults;
 mod full_disks;
 mod host;
@@ -37,7 +38,7 @@ pub use checker::{Operation, OperationId, Outcome, Violation};
 pub use command_line::Simulator;
 pub use network::{Delivery, Envelope};
 pub use scenario::Scenario;
-pub use schedule::{Statistics, run_schedule};
+pub use schedule::{FIRST_ENDORSEMENT_SEED, Statistics, run_schedule};
 pub use scripts::{SCRIPTS, Script};
 pub use simulation::Simulation;
 

@@ -32,6 +32,14 @@ impl Simulation {
             self.check_known_outcomes()?;
         }
         self.await_convergence()?;
+        if self.scenario.uses_endorsements {
+            self.spread_all_invalidations();
+            for node in self.iterate_voters().collect::<Vec<_>>() {
+                let (name, token) = (NAMES[self.random.random_range(1..NAMES.len())], self.get_valid_token());
+                self.probe_node(node, |simulation| simulation.start_endorsed_push(node, name, token))?;
+            }
+            self.await_convergence()?;
+        }
         self.check_durability();
         self.checker.get_result()
     }
@@ -149,6 +157,9 @@ impl Simulation {
             let replica = state.get_replica().expect("a healed node keeps its replica loaded");
             if replica.has_requests() || replica.get_next_deadline().is_some() {
                 return Some(format!("n{node} still has a request or a timer"));
+            }
+            if state.machine.borrow().reservations.iter().any(|reservation| reservation.strong_count() > 0) {
+                return Some(format!("n{node} still has a message that waits for endorsements"));
             }
             if !self.iterate_voters().any(|voter| voter == node) {
                 continue;

@@ -53,6 +53,7 @@ impl Simulation {
             let image = backup.unwrap_or_else(|| Image::new(self.group, None));
             let image = Image { group: self.group, voting_since: None, ..image };
             self.nodes[node].machine.borrow_mut().disk = Disk::new(image);
+            self.nodes[node].machine.borrow_mut().invalidations = Default::default();
         }
     }
 
@@ -147,6 +148,8 @@ impl Simulation {
                 && self.get_join_mut(node).copies.iter().all(|copy| copy.seat != seat)
             {
                 let copy = self.call_replica(source, |replica| replica.export_seat_copy());
+                let invalidations = self.nodes[source].machine.borrow().invalidations;
+                self.nodes[node].machine.borrow_mut().invalidations.merge_counts(invalidations);
                 trace!(self, "n{node} copies from n{source}: {copy:?}");
                 return self.get_join_mut(node).copies.push(SourcedCopy { node: source, seat, copy });
             }

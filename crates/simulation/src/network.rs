@@ -51,21 +51,22 @@ pub(crate) struct MergeMark {
     versions: Vec<(RefName, u64)>,
 }
 
+/// Messages of one kind share a loss probability.
 fn get_message_kind(message: &Message) -> usize {
     match message {
         Message::Prepare { .. } => 0,
         Message::Promise(_) => 1,
-        Message::Accept { .. } => 2,
+        Message::Accept { .. } | Message::Unconfirmed(_) => 2,
         Message::Accepted { .. } => 3,
-        Message::Refusal { .. } => 4,
+        Message::Refusal { .. } | Message::Objection { .. } => 4,
         Message::Commit { .. } => 5,
         Message::Barrier(_) => 6,
         Message::BarrierReply(_) | Message::Loading => 7,
-        Message::Release { .. } => 8,
+        Message::Release { .. } | Message::Confirmation { .. } => 8,
         Message::Delegate { .. } => 9,
         Message::OutcomeQuery { .. } => 10,
         Message::Outcome { .. } => 11,
-        Message::Diverged(_) => 12,
+        Message::Diverged(_) | Message::Endorsements(_) => 12,
     }
 }
 
@@ -80,8 +81,13 @@ impl Simulation {
 
     pub(crate) fn send_envelope(&mut self, envelope: Envelope) {
         let Envelope { sender, receiver, .. } = envelope;
-        if let Message::Accept { vote: Vote { transaction, .. }, .. } | Message::Delegate { transaction, .. } =
-            &envelope.message
+        let transaction = match &envelope.message {
+            Message::Accept { vote: Vote { transaction, .. }, .. }
+            | Message::Delegate { transaction, .. } => Some(transaction),
+            Message::Unconfirmed(message) => Some(message.submission.get_transaction()),
+            _ => None,
+        };
+        if let Some(transaction) = transaction
             && let Some(attachment) = Attachment::decode_bytes(&envelope.attachment)
         {
             self.checker.bind_transaction(transaction.id, attachment.operation_id);
@@ -110,19 +116,27 @@ impl Simulation {
 
     pub(crate) fn deliver_envelope(&mut self, envelope: Envelope) {
         let Envelope { sender, receiver, epoch, message, attachment } = envelope;
-        if let Some(Attachment { objects, .. }) = Attachment::decode_bytes(&attachment) {
-            let mut machine = self.nodes[receiver].machine.borrow_mut();
-            if let Message::Accept { vote: Vote { transaction, .. }, .. }
-            | Message::Delegate { transaction, .. } = &message
-            {
-                machine.verified_ids.insert(transaction.id);
-            }
+        if let Message::Accept { vote: Vote { transaction, .. }, .. } | Message::Delegate { transaction, .. } =
+            &message
+            && !attachment.is_empty()
+        {
+            self.nodes[receiver].machine.borrow_mut().verified_ids.insert(transaction.id);
+        }
+        if !matches!(message, Message::Unconfirmed(_)) {
+            self.store_attachment(receiver, &attachment);
+        }
+        self.call_replica(receiver, |replica| replica.handle_message(NodeId(sender as u64), epoch, message));
+    }
+
+    pub(crate) fn store_attachment(&mut self, node: usize, attachment: &[u8]) {
+        if let Some(Attachment { operation_id, objects }) = Attachment::decode_bytes(attachment) {
+            self.checker.check_stored_update(node, operation_id);
+            let mut machine = self.nodes[node].machine.borrow_mut();
             let prerequisites = self.graph.compute_closure(objects) & !objects;
             if prerequisites & !machine.disk.current.objects == 0 {
                 machine.store_objects(objects);
             }
         }
-        self.call_replica(receiver, |replica| replica.handle_message(NodeId(sender as u64), epoch, message));
     }
 
     /// Returns whether a request from `node` to `peer` gets a response.

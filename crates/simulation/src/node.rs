@@ -77,6 +77,8 @@ impl Node {
             effects: Vec::new(),
             free_space: FreeSpace::Objects,
             reboot_epoch: None,
+            invalidations: Default::default(),
+            reservations: Vec::new(),
         };
         Self {
             machine: Rc::new(RefCell::new(machine)),
@@ -118,7 +120,10 @@ impl Node {
     }
 
     pub fn collect_pinned_objects(&self) -> ObjectSet {
-        self.process.iter().flat_map(|process| process.pins.values()).fold(0, |all, objects| all | objects)
+        let machine = self.machine.borrow();
+        let reserved = machine.reservations.iter().filter_map(|objects| Some(objects.upgrade()?.get()));
+        let pinned = self.process.iter().flat_map(|process| process.pins.values().copied());
+        pinned.chain(reserved).fold(0, |all, objects| all | objects)
     }
 }
 
@@ -210,6 +215,14 @@ impl Simulation {
             Effect::Fetch(request) => {
                 let delay = self.sample_delay(2 * self.scenario.latencies[node][request.source.0 as usize]);
                 self.schedule_event(delay, node, Event::FetchTransfer(request));
+            }
+            Effect::PinPrerequisites(id) => {
+                let stored_objects = self.nodes[node].machine.borrow().disk.current.objects;
+                self.checker.endorsements.record_pin(node, id, stored_objects);
+            }
+            Effect::Store(id, attachment, reservation) => {
+                let delay = self.sample_delay(self.scenario.sync_latency / 8);
+                self.schedule_event(delay, node, Event::Store(id, attachment, Box::new(reservation)));
             }
             Effect::CompleteRead(id, result) => {
                 trace!(self, "n{node} ends read {id}: {:?}", result.as_ref().err());

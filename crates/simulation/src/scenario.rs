@@ -24,6 +24,8 @@ pub struct Scenario {
     pub(crate) total_clock_regression: Duration,
     /// Set if some reads defer their barrier, and some expedite it.
     pub(crate) varies_reads: bool,
+    /// Set if most updates need endorsements, and revocations and erasures occur.
+    pub(crate) uses_endorsements: bool,
 
     /// One-way, indexed by sender and receiver.
     pub(crate) latencies: [[Duration; NODE_COUNT]; NODE_COUNT],
@@ -132,6 +134,7 @@ impl Scenario {
             clock_rate_percents: [100; NODE_COUNT],
             total_clock_regression: Duration::ZERO,
             varies_reads: false,
+            uses_endorsements: false,
             latencies: build_latencies(Duration::from_micros(500), Duration::from_micros(12_500)),
             sync_latency: Duration::from_micros(400),
             background_latency: Duration::from_millis(1),
@@ -152,7 +155,7 @@ impl Scenario {
         }
     }
 
-    pub(crate) fn generate_scenario(random: &mut Random) -> Self {
+    pub(crate) fn generate_scenario(random: &mut Random, uses_endorsements: bool) -> Self {
         let has_arbitrary_timeouts = random.random_bool(0.4);
         let near = Duration::from_micros(500);
         let mut latencies = build_latencies(near, near * choose_value(random, &[1, 4, 25]));
@@ -169,6 +172,7 @@ impl Scenario {
             }),
             total_clock_regression: Duration::ZERO,
             varies_reads: true,
+            uses_endorsements,
             latencies,
             sync_latency: Duration::from_micros(choose_value(random, &[50, 400, 2000])),
             background_latency: Duration::from_micros(choose_value(random, &[200, 1000, 5000])),
@@ -199,6 +203,7 @@ impl Scenario {
             has_arbitrary_timeouts: self.has_arbitrary_timeouts,
             clock_rate_percents: self.clock_rate_percents,
             varies_reads: self.varies_reads,
+            uses_endorsements: self.uses_endorsements,
             latencies: build_latencies(latency, 8 * latency),
             sync_latency: latency,
             background_latency: latency,

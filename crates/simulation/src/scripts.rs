@@ -5,6 +5,7 @@ use std::time::Duration;
 use refquorum_replication::{Command, Message, Priority, Selector, UpdateOutcome, UpdateRequest};
 use refquorum_types::{LogPosition, RefName};
 
+use crate::simulation::Event;
 use crate::{Delivery, Envelope, OperationId, Outcome, Scenario, Simulation, Violation};
 
 /// Long enough for several far round trips, and shorter than a third of the attempt timeout.
@@ -15,13 +16,22 @@ pub struct Script {
     run_steps: fn(&mut Simulation) -> Result<(), Violation>,
 }
 
-pub const SCRIPTS: [Script; 6] = [
+pub const SCRIPTS: [Script; 9] = [
     Script { name: "divergence", run_steps: crate::divergence::run_divergences },
     Script { name: "update-during-recovery", run_steps: run_update_during_recovery },
     Script { name: "update-after-supersession", run_steps: run_update_after_supersession },
     Script { name: "reply-after-restart", run_steps: run_reply_after_restart },
     Script { name: "low-round-in-new-epoch", run_steps: run_low_round_in_new_epoch },
     Script { name: "vote-before-cursor", run_steps: run_vote_before_cursor },
+    Script {
+        name: "update-after-applied-rename",
+        run_steps: |simulation| run_update_after_rename(simulation, true),
+    },
+    Script {
+        name: "update-after-voted-rename",
+        run_steps: |simulation| run_update_after_rename(simulation, false),
+    },
+    Script { name: "endorsements-of-two-epochs", run_steps: run_endorsements_of_two_epochs },
 ];
 
 impl Script {
@@ -85,6 +95,41 @@ fn expect_outcome(
     (*actual == expected)
         .then_some(())
         .ok_or_else(|| Violation(format!("script: operation {id} has {actual:?}, expected {expected:?}")))
+}
+
+/// Nodes 0 and 1 miss a rename. Unless `is_commit_delivered`, nodes 3 and 4 have only their votes for it.
+fn run_update_after_rename(simulation: &mut Simulation, is_commit_delivered: bool) -> Result<(), Violation> {
+    simulation.hold_ballot(0, "refs/d", Priority::Speculative);
+    simulation.advance_time(STEP_DURATION)?;
+    allow_messages(simulation, move |envelope| {
+        is_between(envelope, &[2, 3, 4])
+            && (is_commit_delivered || !matches!(envelope.message, Message::Commit { .. }))
+    });
+    let rename = simulation.start_rename(2, false);
+    simulation.advance_time(2 * STEP_DURATION)?;
+    expect_outcome(simulation, rename, Some(Outcome::Update(UpdateOutcome::Committed)))?;
+    allow_messages(simulation, |_| true);
+    let update = simulation.start_endorsed_push(0, "refs/d", simulation.get_valid_token());
+    simulation.await_operation(update)?;
+    expect_outcome(simulation, update, Some(Outcome::Update(UpdateOutcome::Superseded)))
+}
+
+/// A seat's previous occupant endorses a token whose revocation its successor and two other seats have. With the
+/// endorsement of a node in the new epoch, the coordinator would count three seats.
+fn run_endorsements_of_two_epochs(simulation: &mut Simulation) -> Result<(), Violation> {
+    simulation.hold_ballot(0, "refs/d", Priority::Speculative);
+    simulation.advance_time(STEP_DURATION)?;
+    // Node 5 replaces node 1. Neither that nor node 0 learns of the epoch.
+    simulation.move_seat(1);
+    simulation.scenario.max_epoch_delay = Duration::MAX;
+    simulation.events.retain(|_, (node, event)| *node > 1 || !matches!(event, Event::LearnGroup(_)));
+    simulation.advance_time(STEP_DURATION)?;
+    let token = simulation.revoke_token(&[3, 4, 5]);
+    let id = simulation.start_endorsed_push(0, "refs/d", token);
+    simulation.advance_time(STEP_DURATION)?;
+    simulation.adopt_group(0, simulation.group);
+    simulation.advance_time(2 * STEP_DURATION)?;
+    expect_outcome(simulation, id, Some(Outcome::Update(UpdateOutcome::Superseded)))
 }
 
 /// Recovery selects a chosen transaction on `d`, whose new Accept is lost. If the coordinator's own update

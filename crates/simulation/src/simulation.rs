@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use refquorum_replication::{FetchKind, FetchRequest, Registers, Replica, TransactionId};
 use refquorum_types::{Epoch, Group, LogPosition, NodeId, Seat};
 
 use crate::checker::Checker;
 use crate::disk::Image;
+use crate::host::Reservation;
 use crate::network::Network;
 use crate::node::Node;
 use crate::objects::{CollectionStep, ObjectGraph};
@@ -25,6 +27,7 @@ pub(crate) enum Event {
     FetchTransfer(FetchRequest),
     FetchEnd(FetchKind),
     VerificationEnd(TransactionId),
+    Store(TransactionId, Bytes, Box<Reservation>),
     Collection(CollectionStep),
     Heartbeat,
     Join,
@@ -195,6 +198,9 @@ impl Simulation {
                     self.call_replica(node, |replica| replica.merge_without_objects());
                 }
                 self.call_replica(node, |replica| replica.handle_fetch_end(kind));
+            }
+            Event::Store(id, attachment, reservation) => {
+                self.handle_store(node, id, &attachment, &reservation)
             }
             Event::Collection(step) => self.continue_collection(node, step),
             Event::Heartbeat => {

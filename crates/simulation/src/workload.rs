@@ -52,7 +52,7 @@ pub(crate) struct Attachment {
 }
 
 impl Attachment {
-    fn encode_bytes(&self) -> Bytes {
+    pub fn encode_bytes(&self) -> Bytes {
         let mut bytes = Vec::new();
         bytes.put_u64(self.operation_id as u64);
         bytes.put_u128(self.objects);
@@ -89,15 +89,19 @@ impl Simulation {
 
     /// Starts an atomic update of `names` from their latest chosen values to new objects.
     pub fn start_push(&mut self, node: usize, names: &[&str]) -> OperationId {
+        let request = self.build_push(names);
+        self.start_update(node, request, true)
+    }
+
+    pub fn build_push(&mut self, names: &[&str]) -> UpdateRequest {
         let build_command = |name: &&str| {
             let expected = self.get_chosen_value(name);
             let new = Some(self.create_value(expected.as_ref()));
             Command { name: RefName::from_trusted(name), expected, new }
         };
         let commands = names.iter().map(build_command).collect();
-        let mut request = UpdateRequest { commands, ..UpdateRequest::default() };
-        request.attached_oids = list_new_oids(&request);
-        self.start_update(node, request, true)
+        let request = UpdateRequest { commands, ..UpdateRequest::default() };
+        UpdateRequest { attached_oids: list_new_oids(&request), ..request }
     }
 
     /// Starts an exclusive write of the register that holds the repository's name.
@@ -235,6 +239,9 @@ impl Simulation {
         }
         if is_fixed {
             self.fix_transaction(node, &mut request);
+        }
+        if self.scenario.uses_endorsements && self.random.random_bool(0.8) {
+            return self.issue_endorsed_update(node, request, attaches_objects);
         }
         self.start_update(node, request, attaches_objects);
     }

@@ -1,8 +1,8 @@
 //! The random schedules that run with every build, and the scripted ones.
 
-use refquorum_simulation::{SCRIPTS, Statistics, run_schedule};
+use refquorum_simulation::{FIRST_ENDORSEMENT_SEED, SCRIPTS, Statistics, run_schedule};
 
-fn run_seeds(seeds: std::ops::Range<u64>) {
+fn run_seeds(seeds: impl Iterator<Item = u64>) -> Statistics {
     let mut total = Statistics::default();
     for seed in seeds {
         match std::panic::catch_unwind(|| run_schedule(seed, false)) {
@@ -22,6 +22,7 @@ fn run_seeds(seeds: std::ops::Range<u64>) {
         total.deleted_object_count,
     ];
     assert!(counts.iter().all(|count| *count >= 50), "an outcome or a fault is too rare: {total:?}");
+    total
 }
 
 #[test]
@@ -35,8 +36,14 @@ fn satisfies_the_guarantees_in_the_second_seed_range() {
 }
 
 #[test]
+fn satisfies_the_guarantees_with_endorsements() {
+    let total = run_seeds((FIRST_ENDORSEMENT_SEED..).step_by(2).take(1000));
+    assert!(total.endorsed_count >= 500 && total.invalidated_count >= 500, "total={total:?}");
+}
+
+#[test]
 fn replays_a_seed_identically() {
-    for seed in 0..20 {
+    for seed in (0..20).chain(FIRST_ENDORSEMENT_SEED..FIRST_ENDORSEMENT_SEED + 20) {
         assert_eq!(run_schedule(seed, false), run_schedule(seed, false), "seed={seed}");
     }
 }

@@ -68,6 +68,12 @@ impl Collector for ClusterCollector {
                 counters.forwarded_requests.get(),
             ),
             ("validated_packs", "Packs from clients that were validated", counters.validated_packs.get()),
+            ("endorsed_updates", "Updates that committed without a barrier", counters.endorsed_updates.get()),
+            (
+                "endorsement_fallbacks",
+                "Updates that were proposed without a barrier and then needed one",
+                counters.endorsement_fallbacks.get(),
+            ),
             ("peer_fetches", "Packs fetched from peers", counters.fetched_packs.get()),
             ("peer_fetch_bytes", "Size of the packs fetched from peers", counters.fetched_bytes.get()),
             ("peer_fetch_failures", "Failed fetches from peers", counters.failed_fetches.get()),

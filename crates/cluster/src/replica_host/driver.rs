@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::MutexGuard;
 use refquorum_replication::{
     Divergence, FetchKind, MAX_SMALL_WEIGHT, Message, Priority, ReadError, Registers, Replica, Selector,
-    UpdateOutcome, UpdateRequest,
+    TransactionId, UpdateOutcome, UpdateRequest,
 };
 use refquorum_storage::Pin;
 use refquorum_types::{Epoch, LogPosition, NodeId, RefName};
@@ -53,6 +53,7 @@ pub(crate) enum Event {
     Update { request: UpdateRequest, sender: oneshot::Sender<UpdateOutcome>, objects: Option<PinnedObjects> },
     HoldBallot(RefName, Priority),
     FetchEnd { kind: FetchKind, _pin: Option<Pin> },
+    StoreEnd { id: TransactionId, is_dropped: bool, objects: Option<PinnedObjects> },
     Sync,
     Timeout,
     Call { weight: usize, action: ReplicaAction },
@@ -83,7 +84,7 @@ impl Event {
             Self::Update { request, .. } => request.compute_weight(),
             Self::Timeout => replica.estimate_timeout_weight(),
             Self::Call { weight, .. } => *weight,
-            Self::HoldBallot(..) | Self::FetchEnd { .. } | Self::Sync => 0,
+            Self::HoldBallot(..) | Self::FetchEnd { .. } | Self::StoreEnd { .. } | Self::Sync => 0,
         };
         weight + replica.get_backlog_weight() > MAX_SMALL_WEIGHT
     }
@@ -93,7 +94,10 @@ impl Event {
         matches!(
             self,
             Self::Update { .. }
-                | Self::Message { message: Message::Accept { .. } | Message::Delegate { .. }, .. }
+                | Self::Message {
+                    message: Message::Accept { .. } | Message::Delegate { .. } | Message::Unconfirmed(_),
+                    ..
+                }
         )
     }
 }
@@ -332,6 +336,10 @@ impl ReplicaHost {
                         replica.hold_ballot(name, priority);
                     }
                     Event::FetchEnd { kind, _pin } => replica.handle_fetch_end(kind),
+                    Event::StoreEnd { id, is_dropped, objects } => {
+                        replica.get_host_mut().recent_pins.add_objects(objects);
+                        replica.handle_store_end(id, is_dropped);
+                    }
                     Event::Sync if std::mem::replace(&mut has_synced, true) => {}
                     Event::Call { action, .. } => action(replica),
                     Event::Sync => replica.handle_sync(),
@@ -451,6 +459,9 @@ impl ReplicaHost {
             Effect::Verify(transaction) => {
                 drop(self.context.spawn_task(self.clone().run_verification(handle.clone(), transaction)))
             }
+            Effect::Store { id, attachment, reservation } => {
+                self.store_confirmed_attachment(handle, id, attachment, reservation)
+            }
             // A send fails if the client has disconnected.
             Effect::CompleteRead(sender, result) => drop(sender.send(result)),
             Effect::CompleteUpdate(sender, outcome) => drop(sender.send(outcome)),
@@ -484,7 +495,8 @@ impl ReplicaHost {
         request: UpdateRequest,
     ) -> UpdateOutcome {
         let (sender, receiver) = oneshot::channel();
-        let objects = get_batch_interval(handle).and_then(|_| {
+        let is_stored = request.conditions.is_none() || request.attachment.is_empty();
+        let objects = get_batch_interval(handle).filter(|_| is_stored).and_then(|_| {
             let [command] = &request.commands[..] else { return None };
             let oid = command.new.as_ref()?.get_oid()?;
             let pin = handle.objects.pin_objects(&[oid]).ok().filter(Pin::is_complete)?;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{Event, ReplicaHandle, ReplicaHost};
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::BlockingPool;
-use crate::object_transfer::attachment::{Attachment, store_attachment, try_store_attachment};
+use crate::object_transfer::attachment::{Attachment, PinnedObjects, store_attachment, try_store_attachment};
 
 /// How long a frame of a newer epoch waits for this node to adopt that epoch.
 const EPOCH_TIMEOUT: Duration = Duration::from_millis(200);
@@ -155,33 +155,59 @@ impl ReplicaHost {
         if let (Message::BarrierReply(reply), Some(time)) = (&envelope.message, envelope.clock_reading) {
             self.context.record_clock_reading(sender, reply.id, time);
         }
-        let Envelope { epoch, message, revocation_version, erasure_count, .. } = envelope;
+        let Envelope { epoch, mut message, revocation_version, erasure_count, .. } = envelope;
         self.observe_revocation_version(sender, revocation_version);
         // Each Accept has the cluster time of its coordinator, and needs promises, which it requests again.
         if matches!(message, Message::Promise(_)) && !self.context.may_date_changes() {
             return;
         }
-        let objects = if attachment.is_empty() {
-            None
-        } else if self.context.storage.is_overloaded() {
-            // A replica whose disk cannot keep up stops voting, and catches up later.
+        // A replica whose disk cannot keep up stops voting, and catches up later.
+        if !attachment.is_empty() && self.context.storage.is_overloaded() {
             return;
-        } else {
+        }
+        if let Message::Unconfirmed(unconfirmed) = &mut message {
+            unconfirmed.attachment = attachment;
+        } else if !attachment.is_empty() {
             let attachment = Attachment::new(attachment, erasure_count);
-            match try_store_attachment(&handle.transfer, attachment, Verification::Bounded) {
-                Ok(objects) => objects,
-                Err(attachment) => {
-                    let Ok(permit) = self.verifying_frames.clone().try_acquire_owned() else { return };
-                    let (replicas, handle) = (self.clone(), handle.clone());
-                    self.context.run_in_pool(BlockingPool::NormalPriority, move || {
-                        let objects = store_attachment(&handle.transfer, attachment);
-                        replicas.submit_events(&handle, [Event::Message { sender, epoch, message, objects }]);
-                        drop(permit);
-                    });
-                    return;
-                }
+            self.store_and_submit(handle, attachment, true, move |objects| Event::Message {
+                sender,
+                epoch,
+                message,
+                objects,
+            });
+            return;
+        }
+        self.submit_without_flush(handle, [Event::Message { sender, epoch, message, objects: None }]);
+    }
+
+    /// Stores `attachment`, on a blocking thread if it has many duplicates, and then submits the result of
+    /// `build_event`. Returns whether it left frames queued. With `may_drop`, it does neither and returns `None`
+    /// above [`MAX_VERIFYING_FRAME_COUNT`].
+    pub(super) fn store_and_submit(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        attachment: Attachment,
+        may_drop: bool,
+        build_event: impl FnOnce(Option<PinnedObjects>) -> Event + Send + 'static,
+    ) -> Option<bool> {
+        match try_store_attachment(&handle.transfer, attachment, Verification::Bounded) {
+            Ok(objects) => Some(self.submit_without_flush(handle, [build_event(objects)])),
+            Err(attachment) => {
+                let permit = if may_drop {
+                    Some(self.verifying_frames.clone().try_acquire_owned().ok()?)
+                } else {
+                    None
+                };
+                let (replicas, handle) = (self.clone(), handle.clone());
+                self.context.run_in_pool(BlockingPool::NormalPriority, move || {
+                    replicas.submit_events(
+                        &handle,
+                        [build_event(store_attachment(&handle.transfer, attachment))],
+                    );
+                    drop(permit);
+                });
+                Some(false)
             }
-        };
-        self.submit_without_flush(handle, [Event::Message { sender, epoch, message, objects }]);
+        }
     }
 }

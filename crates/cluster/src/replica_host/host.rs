@@ -8,13 +8,14 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use refquorum_replication::{
     AcceptTime, BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence,
-    StoredState, Timestamp, Transaction, UpdateOutcome, Value,
+    StoredState, Timestamp, Transaction, TransactionId, Unconfirmed, UpdateOutcome, Value,
 };
 use refquorum_storage::{ObjectStore, SpaceUse};
 use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId, RefName, RepositoryId, SEAT_COUNT};
 use smallvec::SmallVec;
 use tokio::sync::{Notify, oneshot};
 
+use super::endorsements::Reservation;
 use super::large_messages::{SendQueues, is_large_message};
 use super::recent_pins::RecentPins;
 use super::register_space::RegisterChange;
@@ -34,6 +35,7 @@ pub(super) enum Effect {
     Send { peers: SmallVec<[NodeId; SEAT_COUNT]>, epoch: Epoch, message: Message, attachment: Bytes },
     Fetch(FetchRequest),
     Verify(Arc<Transaction>),
+    Store { id: TransactionId, attachment: Bytes, reservation: Box<Reservation> },
     CompleteRead(ReadSender, Result<Registers, ReadError>),
     CompleteUpdate(oneshot::Sender<UpdateOutcome>, UpdateOutcome),
     CompleteCall(Box<dyn FnOnce() + Send>),
@@ -98,6 +100,16 @@ impl NodeHost {
         self.watchers.entry(name.clone()).or_default().clone()
     }
 
+    /// The endorsements of one batch of events share a frame. Within an epoch, all go to the same peers.
+    fn find_queued_endorsements(&mut self, current_epoch: Epoch) -> Option<&mut Vec<TransactionId>> {
+        self.effects.iter_mut().rev().find_map(|effect| match effect {
+            Effect::Send { epoch, message: Message::Endorsements(ids), .. } if *epoch == current_epoch => {
+                Some(ids)
+            }
+            _ => None,
+        })
+    }
+
     fn notify_watchers(&mut self, name: &RefName) {
         if name.as_str().contains('/') {
             self.effects.extend(self.watchers.remove(name).map(Effect::NotifyWatchers));
@@ -114,6 +126,7 @@ impl NodeHost {
 impl Host for NodeHost {
     type ReadToken = ReadSender;
     type UpdateToken = oneshot::Sender<UpdateOutcome>;
+    type Reservation = Box<Reservation>;
 
     fn get_time(&self) -> Timestamp {
         self.context.started_at.elapsed()
@@ -180,7 +193,24 @@ impl Host for NodeHost {
     }
 
     fn send_message(&mut self, peers: &[NodeId], epoch: Epoch, message: Message, attachment: Bytes) {
+        if let Message::Endorsements(ids) = &message
+            && let Some(queued_ids) = self.find_queued_endorsements(epoch)
+        {
+            return queued_ids.extend(ids);
+        }
         self.effects.push(Effect::Send { peers: peers.into(), epoch, message, attachment });
+    }
+
+    fn reserve_memory(&mut self, message: &Unconfirmed) -> Option<Self::Reservation> {
+        Reservation::try_new(&self.context, message)
+    }
+
+    fn check_conditions(&mut self, reservation: &mut Self::Reservation) -> bool {
+        reservation.check_conditions(&self.context, &self.objects, &self.transfer.gate)
+    }
+
+    fn store_attachment(&mut self, id: TransactionId, attachment: Bytes, reservation: Self::Reservation) {
+        self.effects.push(Effect::Store { id, attachment, reservation });
     }
 
     fn is_sending_large_message(&self, peer: NodeId) -> bool {

@@ -3,6 +3,7 @@
 #[cfg(test)]
 mod attachment_tests;
 mod driver;
+pub(crate) mod endorsements;
 pub(crate) mod frames;
 mod host;
 pub(crate) mod incomplete_replicas;

@@ -1,9 +1,11 @@
-//! The only way in which a request stores objects in a repository, or proposes a transaction to it.
+//! The only ways in which a request stores objects in a repository or proposes a transaction to it: after a barrier,
+//! or subject to endorsements.
 
 mod version_6;
 
 use std::io;
 use std::ops::Deref;
+use std::sync::Arc;
 
 use refquorum_git::{Error as GitError, IndexedPack};
 use refquorum_replication::{
@@ -12,6 +14,8 @@ use refquorum_replication::{
 use refquorum_storage::{InsertError, Pin};
 use refquorum_types::RefName;
 
+use crate::encoding::encode_value;
+use crate::replica_host::endorsements::Conditions;
 use crate::tables::registers::catalog::ROOT_NAME;
 use crate::{Credential, Error, MutableSettings, Repository, Result};
 
@@ -72,6 +76,35 @@ impl Repository {
         self.confirm_local_root().await?;
         self.confirm_write(credential).await
     }
+
+    /// Fails with [`Error::Moved`] if this replica has applied a rename or deletion since the opening.
+    pub(crate) fn take_snapshot(&self) -> Result<GuardedSnapshot> {
+        let registers = self.handle.get_registers();
+        let guard_name = version_6::select_guard_name(&self.repositories.context);
+        Ok(GuardedSnapshot { settings: self.check_name(&registers)?, registers, guard_name })
+    }
+
+    /// Proposes an update that no barrier has preceded. No replica stores any of it before three have checked the
+    /// root and `conditions`. If a check fails, the outcome is [`UpdateOutcome::Superseded`].
+    pub(super) fn propose_unconfirmed_update(
+        &self,
+        request: GuardedRequest,
+        conditions: &Conditions,
+    ) -> impl Future<Output = UpdateOutcome> {
+        let (context, credential) = (self.repositories.context.clone(), conditions.credential);
+        let authorization = Authorization(Arc::new(move || context.check_credential(credential).is_ok()));
+        let update = UpdateRequest { conditions: Some(encode_value(conditions).into()), ..request.update };
+        self.submit_request(GuardedRequest { update, ..request }, Some(authorization))
+    }
+
+    fn submit_request(
+        &self,
+        GuardedRequest { update, guard }: GuardedRequest,
+        authorization: Option<Authorization>,
+    ) -> impl Future<Output = UpdateOutcome> {
+        let request = UpdateRequest { guard: Some(guard), authorization, ..update };
+        self.repositories.replicas.update_registers(&self.handle, request)
+    }
 }
 
 impl Deref for ConfirmedRepository {
@@ -102,13 +135,6 @@ impl ConfirmedRepository {
         })
     }
 
-    /// Fails with [`Error::Moved`] if this replica has applied a rename or deletion since the opening.
-    pub(crate) fn take_snapshot(&self) -> Result<GuardedSnapshot> {
-        let registers = self.handle.get_registers();
-        let guard_name = version_6::select_guard_name(&self.repositories.context);
-        Ok(GuardedSnapshot { settings: self.check_name(&registers)?, registers, guard_name })
-    }
-
     /// Checks the credential, and again after the replica's own waits for a lock and a ballot. If only the second
     /// check fails, the outcome is [`UpdateOutcome::Superseded`].
     pub(crate) async fn propose_update(&self, request: GuardedRequest) -> Result<UpdateOutcome> {
@@ -119,15 +145,6 @@ impl ConfirmedRepository {
     /// Proposes a write that no client can observe, such as that of a lock, without another check of the credential.
     pub(super) async fn propose_internal_update(&self, request: GuardedRequest) -> UpdateOutcome {
         self.submit_request(request, None).await
-    }
-
-    fn submit_request(
-        &self,
-        GuardedRequest { update, guard }: GuardedRequest,
-        authorization: Option<Authorization>,
-    ) -> impl Future<Output = UpdateOutcome> {
-        let request = UpdateRequest { guard: Some(guard), authorization, ..update };
-        self.repositories.replicas.update_registers(&self.handle, request)
     }
 
     /// Returns once this node's revocation list is current, and fails if the credential is invalid.

@@ -144,7 +144,8 @@ impl Repository {
     }
 
     /// Returns once a read that began after the opening has shown that the name, which may have come from a cache,
-    /// leads to this repository. That read has also made the revocation list current.
+    /// leads to this repository. That read has also made the revocation list current. After an endorsed commit of
+    /// the same request, it returns without a read.
     pub async fn confirm_root(&self) -> Result<()> {
         self.confirm_root_with(self.get_read_options()).await
     }
@@ -157,10 +158,20 @@ impl Repository {
     }
 
     async fn confirm_root_with(&self, options: ReadOptions) -> Result<()> {
-        if !self.root_check.has_passed.load(Ordering::Acquire) {
+        if !self.has_confirmed_root() {
             Box::pin(self.read_for_write(SmallVec::new(), options)).await?;
         }
         Ok(())
+    }
+
+    pub(super) fn has_confirmed_root(&self) -> bool {
+        self.root_check.has_passed.load(Ordering::Acquire)
+    }
+
+    /// The endorsements of a commit have confirmed the name and the request's credential, so its answer needs no read.
+    pub(super) fn record_endorsed_commit(&self) {
+        self.root_check.has_started.store(true, Ordering::Release);
+        self.root_check.has_passed.store(true, Ordering::Release);
     }
 
     /// Once this is true, [`Self::confirm_root`] proves nothing to a request that arrives later.

@@ -67,9 +67,11 @@ fn update_whose_accept_is_delayed_beyond_a_truncation_keeps_its_entry() {
             simulation.send_request("east-1", REPOSITORY, Request::CollectGarbage).await?;
             simulation.read_branch("east-1", REPOSITORY).await?;
             // far-1 applies the update, but receives only the Accept that the acceptors refuse.
-            simulation.set_loss_filter(|sender, receiver, message| match message {
-                Message::Accept { vote, .. } => {
-                    receiver == "far-1" && vote.accept_time.unwrap().truncation_count > 0
+            let follows_truncation = |message: &Message| matches!(message, Message::Accept { vote, .. } if vote.accept_time.unwrap().truncation_count > 0);
+            simulation.set_loss_filter(move |sender, receiver, message| match message {
+                Message::Accept { .. } => receiver == "far-1" && follows_truncation(message),
+                Message::Unconfirmed(message) => {
+                    receiver == "far-1" && follows_truncation(&message.submission.clone().into_message(false))
                 }
                 Message::Barrier(_) | Message::BarrierReply(_) => [sender, receiver].contains(&"west-2"),
                 _ => false,

@@ -1,5 +1,6 @@
 //! Shows that the simulation can fail: it builds a copy of the source with one fault and runs the result.
 
+mod endorsements;
 mod faults;
 mod rules;
 
@@ -9,7 +10,8 @@ use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 
-pub const PROTOCOL_MUTATIONS: &[&[Mutation]] = &[faults::MUTATIONS, rules::MUTATIONS];
+pub const PROTOCOL_MUTATIONS: &[&[Mutation]] =
+    &[faults::MUTATIONS, rules::MUTATIONS, endorsements::MUTATIONS];
 
 /// How the simulation must respond to a mutation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -8,7 +8,11 @@ pub(super) const MUTATIONS: &[Mutation] = &[
     Mutation {
         name: "delegation-times-out-as-refusal",
         expectation: Unsafe,
-        substitutions: &[["replication/delegation", "proposal.transaction = Some(transaction.clone());", ""]],
+        substitutions: &[[
+            "replication/delegation",
+            "if progress.is_none() {",
+            "proposal.transaction = None; if progress.is_none() {",
+        ]],
     },
     Mutation {
         name: "settlement-reports-undecided-as-superseded",

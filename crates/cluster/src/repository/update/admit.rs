@@ -133,13 +133,19 @@ impl<'a> Update<'a> {
     }
 
     /// Rejects the commands that fail against the current refs, and waits until the others may proceed. One barrier
-    /// serves both those rejections and the confirmation of the name.
-    pub(super) async fn admit_commands(&mut self, is_small: bool) -> Result<AdmissionPermits<'a>> {
+    /// serves both those rejections and the confirmation of the name, which it leaves to the caller if `defers_confirmation`.
+    pub(super) async fn admit_commands(
+        &mut self,
+        is_small: bool,
+        defers_confirmation: bool,
+    ) -> Result<AdmissionPermits<'a>> {
         let repository = self.repository;
         self.turn = loop {
             if self.check_commands().await? {
                 // The barrier precedes the turn, so that the other updates of the ref do not wait for it.
-                repository.confirm_root().await?;
+                if !defers_confirmation {
+                    repository.confirm_root().await?;
+                }
                 let turn = match &self.commands[..] {
                     [(_, command), others @ ..] if is_small && others.iter().all(is_internal) => {
                         Some(repository.handle.admission.wait_for_turn(&command.name).await?)

@@ -3,14 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use refquorum_replication::{Guard, Rejection, TransactionId, UpdateOutcome};
-use refquorum_types::ClusterVersion;
+use refquorum_types::{ClusterVersion, ObjectId};
 
 use super::Update;
 use super::large_updates::UpdatePermit;
+use super::replicate::StoredPack;
 use crate::replica_host::intents::Intent;
 use crate::repository::confirmed::{GuardedRequest, GuardedSnapshot};
-use crate::{ConfirmedRepository, Error, Result};
+use crate::{ConfirmedRepository, Error, Repository, Result};
 
 /// Bounds the transactions of one update whose refs change their versions but keep the expected values.
 const MAX_SUPERSEDED_COUNT: usize = 16;
@@ -21,16 +23,30 @@ fn build_lock_error() -> Error {
     Error::Overloaded("another large update of the repository has taken the lock".into())
 }
 
+impl Repository {
+    /// Succeeds if this node has lost its seat, and another replica finds that `intent` has committed.
+    pub(super) async fn resolve_unknown_outcome(&self, intent: &Intent) -> Result<()> {
+        if !self.has_left_seat() {
+            return Err(Error::from_unknown_update());
+        }
+        let is_committed =
+            self.repositories.intents.settle_intent(intent, self.repositories.context.node_id).await?;
+        if is_committed { Ok(()) } else { Err(Error::Moved) }
+    }
+}
+
 impl Update<'_> {
+    pub(super) fn compute_max_growth(&self) -> usize {
+        self.commands.iter().map(|(_, command)| command.compute_max_growth()).sum()
+    }
+
     pub(super) async fn commit_commands(&mut self, confirmed: &ConfirmedRepository) -> Result<()> {
-        let repositories = &confirmed.repositories;
-        let (context, mut superseded_count) = (&repositories.context, 0);
+        let (context, mut superseded_count) = (&confirmed.repositories.context, 0);
         if self.commands.is_empty() {
             return Ok(());
         }
         context.require_expiry_date().await?;
-        let growth = self.commands.iter().map(|(_, command)| command.compute_max_growth()).sum();
-        let permit = confirmed.admit_update(self.size, growth).await?;
+        let permit = confirmed.admit_update(self.size, self.compute_max_growth()).await?;
         self.check_scope_limit(confirmed).await?;
         while !self.commands.is_empty() {
             let snapshot = confirmed.take_snapshot()?;
@@ -47,7 +63,9 @@ impl Update<'_> {
                 self.reject_commands(vec![(self.commands.len() - 1, Rejection::Stale { actual: None })]);
                 continue;
             }
-            let (request, intent) = self.build_transaction(snapshot, &permit).await;
+            let StoredPack { attachment, attached_oids, .. } = &self.stored_pack;
+            let (request, intent) =
+                self.build_transaction(snapshot, &permit, attachment.clone(), attached_oids.clone()).await;
             self.declare_intent(&intent).await?;
             match confirmed.propose_update(request).await? {
                 UpdateOutcome::Committed => break,
@@ -61,30 +79,27 @@ impl Update<'_> {
                 UpdateOutcome::Superseded => {
                     return Err(Error::Overloaded("other updates keep changing the same refs".into()));
                 }
-                UpdateOutcome::Unknown if self.repository.has_left_seat() => {
-                    let is_committed =
-                        Box::pin(repositories.intents.settle_intent(&intent, context.node_id)).await?;
-                    return if is_committed { Ok(()) } else { Err(Error::Moved) };
-                }
-                UpdateOutcome::Unknown => return Err(Error::from_unknown_update()),
+                UpdateOutcome::Unknown => return Box::pin(confirmed.resolve_unknown_outcome(&intent)).await,
             }
         }
         Ok(())
     }
 
     /// Returns a request that can commit only as the transaction of the intent.
-    async fn build_transaction(
+    pub(super) async fn build_transaction(
         &self,
         snapshot: GuardedSnapshot,
         permit: &UpdatePermit<'_>,
+        attachment: Bytes,
+        attached_oids: Vec<ObjectId>,
     ) -> (GuardedRequest, Intent) {
         let context = &self.repository.repositories.context;
         let mut commands = self.clone_commands();
         commands.extend(permit.build_release_command());
         let mut request = snapshot.build_request(commands);
-        request.update.attachment = self.stored_pack.attachment.clone();
+        request.update.attachment = attachment;
         if context.has_version(ClusterVersion::V7) {
-            request.update.attached_oids = self.stored_pack.attached_oids.clone();
+            request.update.attached_oids = attached_oids;
         }
         // Concurrent updates can take the exported repository above the threshold, but not above `max_refs_size`.
         request.update.max_import_size =
@@ -99,7 +114,7 @@ impl Update<'_> {
     }
 
     /// Asks the node that has proxied the update, if there is one, for the permission to propose `intent`.
-    async fn declare_intent(&mut self, intent: &Intent) -> Result<()> {
+    pub(super) async fn declare_intent(&mut self, intent: &Intent) -> Result<()> {
         let Some(write) = self.writer.proxied_write else { return Ok(()) };
         let mut grant = self.repository.repositories.intents.declare_intent(write, intent.clone());
         if let Ok(result) = tokio::time::timeout(INTENT_TURN_TIMEOUT, &mut grant).await {

@@ -140,7 +140,11 @@ async fn acquire_size(semaphore: &Semaphore, size: usize) -> SemaphorePermit<'_>
     semaphore.acquire_many(size as u32).await.expect("the semaphore is never closed")
 }
 
-impl ConfirmedRepository {
+fn build_timeout_error(size: usize, wait_time: Duration) -> Error {
+    Error::Overloaded(format!("an update of {size} bytes of refs waited {wait_time:?} for earlier ones"))
+}
+
+impl Repository {
     /// Reads all refs, which makes the local size current and renews this node's allowance for growth.
     fn confirm_size(&self) -> impl Future<Output = Result<(), ReadError>> + use<> {
         let (replicas, handle) = (self.repositories.replicas.clone(), self.handle.clone());
@@ -195,22 +199,29 @@ impl ConfirmedRepository {
         }
     }
 
+    /// Like [`ConfirmedRepository::admit_update`], but returns `None` if the update needs the lock.
+    pub(super) async fn admit_without_lock(
+        &self,
+        size: usize,
+        growth: usize,
+    ) -> Result<Option<UpdatePermit<'_>>> {
+        let allowance = compute_allowance(self.repositories.context.config.limits.max_refs_size);
+        if size > MAX_SMALL_SIZE || growth > allowance / 2 {
+            return Ok(None);
+        }
+        let permit = timeout(SMALL_WAIT_TIMEOUT, self.admit_small_update(size, growth, allowance)).await;
+        let permit = permit.map_err(|_| build_timeout_error(size, SMALL_WAIT_TIMEOUT))??;
+        Ok((growth == 0 || !self.conflicts_with_lock(growth)).then_some(permit))
+    }
+}
+
+impl ConfirmedRepository {
     /// Waits until an update of `size`, which adds at most `growth` to the registers, may be proposed.
     pub(super) async fn admit_update(&self, size: usize, growth: usize) -> Result<UpdatePermit<'_>> {
-        let build_error = |wait_time: Duration| {
-            Error::Overloaded(format!(
-                "an update of {size} bytes of refs waited {wait_time:?} for earlier ones"
-            ))
-        };
-        let admission = &self.handle.admission;
-        let allowance = compute_allowance(self.repositories.context.config.limits.max_refs_size);
-        if size <= MAX_SMALL_SIZE && growth <= allowance / 2 {
-            let permit = timeout(SMALL_WAIT_TIMEOUT, self.admit_small_update(size, growth, allowance)).await;
-            let permit = permit.map_err(|_| build_error(SMALL_WAIT_TIMEOUT))??;
-            if growth == 0 || !self.conflicts_with_lock(growth) {
-                return Ok(permit);
-            }
+        if let Some(permit) = self.admit_without_lock(size, growth).await? {
+            return Ok(permit);
         }
+        let admission = &self.handle.admission;
         let acquire_lock = async {
             let _local_guard = admission.large_update.lock().await;
             let permit =
@@ -228,7 +239,7 @@ impl ConfirmedRepository {
         };
         Box::pin(timeout(LARGE_WAIT_TIMEOUT, acquire_lock))
             .await
-            .map_err(|_| build_error(LARGE_WAIT_TIMEOUT))?
+            .map_err(|_| build_timeout_error(size, LARGE_WAIT_TIMEOUT))?
     }
 }
 

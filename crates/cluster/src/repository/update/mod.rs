@@ -3,6 +3,7 @@
 //! | stage | job |
 //! | --- | --- |
 //! | [`admit`] | Rejects malformed and stale commands before their pack is read, and waits for capacity. |
+//! | [`endorsed`] | Commits a small update without a barrier, in place of the later stages, if it passes every check. |
 //! | [`validate`] | Checks the pack and the new values. It has no [`ConfirmedRepository`], so it stores nothing. |
 //! | [`replicate`] | Stores the pack, and copies objects between this replica and a majority. |
 //! | [`policy`] | Checks the commands against the settings, in the snapshot of each transaction. |
@@ -10,6 +11,7 @@
 
 mod admit;
 mod commit;
+mod endorsed;
 mod large_updates;
 mod policy;
 mod replicate;
@@ -173,7 +175,17 @@ impl Repository {
 
 impl Update<'_> {
     async fn run_stages(&mut self, pack: Option<PackData>) -> Result<()> {
-        let permits = self.admit_commands(!matches!(pack, Some(PackData::File(_)))).await?;
+        let is_small = !matches!(pack, Some(PackData::File(_)));
+        let may_use_endorsements = self.may_use_endorsements(pack.as_ref());
+        let mut permits = self.admit_commands(is_small, may_use_endorsements).await?;
+        if may_use_endorsements && !self.repository.has_confirmed_root() {
+            if self.commit_with_endorsements(pack.as_ref()).await? {
+                permits.record_commit();
+                return Ok(());
+            }
+            drop((permits, self.turn.take()));
+            permits = self.admit_commands(is_small, false).await?;
+        }
         let confirmed = &self.repository.confirm_write(self.writer.credential).await?;
         let scope = if pack.is_some() { SearchScope::AllSeats } else { SearchScope::Majority };
         if let Some(data) = pack.filter(|_| !self.commands.is_empty())

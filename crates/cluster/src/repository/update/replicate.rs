@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashSet;
 use refquorum_git::{Error as GitError, IncompletePack, IndexedPack, PackData};
-use refquorum_storage::{Pin, SpaceUse, get_stored_size};
+use refquorum_storage::{DiskSpace, Pin, SpaceUse, get_stored_size};
 use refquorum_types::{NodeId, ObjectId};
 
 use super::Update;
@@ -42,6 +42,21 @@ pub(super) fn list_sorted_oids(pack: &IndexedPack) -> Vec<ObjectId> {
     oids
 }
 
+impl Repository {
+    /// Fails if `space` has no room for a pushed pack of `size` stored bytes.
+    pub(super) fn check_pack_space(&self, space: DiskSpace, size: u64) -> io::Result<()> {
+        self.handle
+            .objects
+            .check_growth(space, size, size, |growth_bytes| SpaceUse::PushedObjects { growth_bytes })
+    }
+
+    /// Fails if no majority has disk space for a pack of `size` stored bytes.
+    pub(super) fn check_peer_space(&self, size: u64) -> io::Result<()> {
+        let check_space = |space| self.check_pack_space(space, size);
+        self.repositories.transfer.check_peer_space(self.handle.id.group, check_space)
+    }
+}
+
 impl ConfirmedRepository {
     /// Stores and pins `pack`. A large one is offered to the replicas that request `new_oids`.
     pub(super) fn store_pack(
@@ -52,9 +67,7 @@ impl ConfirmedRepository {
         let (pack, _prerequisites_pin) = pack.into_parts();
         let size = get_stored_size(&pack);
         if size > 0 {
-            let get_use = |growth_bytes| SpaceUse::PushedObjects { growth_bytes };
-            let check_space = |space| self.handle.objects.check_growth(space, size, size, get_use);
-            self.repositories.transfer.check_peer_space(self.handle.id.group, check_space)?;
+            self.check_peer_space(size)?;
         }
         let attachment =
             if pack.manifest.entries.is_empty() { Some(Bytes::new()) } else { encode_attachment(&pack) };
@@ -125,7 +138,7 @@ impl Update<'_> {
     }
 
     /// Even without new objects, an update adds history to the index.
-    fn check_space_for_refs(&self) -> io::Result<()> {
+    pub(super) fn check_space_for_refs(&self) -> io::Result<()> {
         let Repository { repositories, handle, .. } = self.repository;
         let change =
             RegisterChange::from_commands(&handle.id, self.commands.iter().map(|(_, command)| command));
@@ -176,14 +189,20 @@ impl Update<'_> {
         Ok(())
     }
 
+    /// Removes the duplicates from `oids`, and those that are evidently committed already.
+    pub(super) fn remove_committed_oids(&self, oids: &mut Vec<ObjectId>) {
+        let old_oids = self.list_oids(|command| &command.expected).into_iter();
+        let mut known_oids: HashSet<_> = old_oids.chain(list_common_tips(&self.repository.handle)).collect();
+        oids.retain(|oid| known_oids.insert(*oid));
+    }
+
     /// Copies to a majority those of `wants` that are not evidently committed already.
     async fn replicate_new_values(&self, mut wants: Vec<ObjectId>) -> Result<()> {
         let Repository { repositories, handle, .. } = self.repository;
         let mut haves = self.list_oids(|command| &command.expected);
-        let mut known_oids: HashSet<_> = haves.iter().copied().chain(list_common_tips(handle)).collect();
         // The replicas request a pushed pack by all of its new values.
         if self.stored_pack.pushed_pack.is_none() {
-            wants.retain(|oid| known_oids.insert(*oid));
+            self.remove_committed_oids(&mut wants);
         }
         if wants.is_empty() {
             return Ok(());

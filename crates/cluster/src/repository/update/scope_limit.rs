@@ -117,16 +117,55 @@ fn compute_growth_under(prefixes: &[Arc<str>], command: &Command) -> usize {
     if is_covered { command.compute_max_growth() } else { 0 }
 }
 
+/// Limits on the sizes of live registers.
+struct ScopeLimits {
+    /// For the limited prefixes of a token.
+    max_scope_size: usize,
+    /// For all registers and for all receipts, if a token writes under a whole namespace.
+    max_total_size: usize,
+    max_receipts_size: usize,
+}
+
 impl Update<'_> {
+    fn compute_scope_limits(&self) -> ScopeLimits {
+        let limits = &self.repository.repositories.context.config.limits;
+        let max_refs_size = limits.max_refs_size as usize;
+        let reserve = max_refs_size / RESERVE_DIVISOR;
+        ScopeLimits {
+            max_scope_size: (limits.max_refs_size * limits.max_scope_percent / 100) as usize,
+            max_total_size: max_refs_size - reserve,
+            max_receipts_size: compute_max_data_size(max_refs_size) - reserve,
+        }
+    }
+
+    /// Returns true only if [`Self::check_scope_limit`] would neither read, write nor fail a command.
+    pub(super) fn is_within_scope_limits(&self) -> bool {
+        let (writer, handle, limits) = (self.writer, &self.repository.handle, self.compute_scope_limits());
+        let (size, growth) = (handle.get_registers_size(), self.compute_max_growth());
+        let sum_growth_under =
+            |prefixes: &[Arc<str>]| self.sum_growth(|command| compute_growth_under(prefixes, command));
+        let leaves_reserve = sum_growth_under(&writer.namespace_prefixes) == 0
+            || (size + growth <= limits.max_total_size
+                && sum_growth_under(&[build_register_prefix("").into()]) == 0);
+        // Below half of the limit, the tombstones need no vacuum either.
+        let measure_small_scope = || {
+            let max_size = (limits.max_scope_size / 2).checked_sub(growth)?.min(MAX_SMALL_SIZE);
+            measure_scope(&handle.get_registers(), &writer.limited_prefixes, max_size)
+        };
+        leaves_reserve
+            && (size + growth <= limits.max_scope_size
+                || sum_growth_under(&writer.limited_prefixes) == 0
+                || measure_small_scope().is_some())
+    }
+
     /// Fails the commands that enlarge the token's scope if they take it above the limit. Its tombstones may add
     /// half of the limit, and are then vacuumed.
     pub(super) async fn check_scope_limit(&mut self, repository: &ConfirmedRepository) -> Result<()> {
-        let (writer, limits) = (self.writer, &repository.repositories.context.config.limits);
+        let writer = self.writer;
         if !writer.namespace_prefixes.is_empty() {
             Box::pin(self.check_reserve(repository)).await?;
         }
-        let (prefixes, max_size) =
-            (&writer.limited_prefixes, (limits.max_refs_size * limits.max_scope_percent / 100) as usize);
+        let (prefixes, max_size) = (&writer.limited_prefixes, self.compute_scope_limits().max_scope_size);
         let get_growth = |command: &Command| compute_growth_under(prefixes, command);
         let usage = self
             .check_live_size(repository, prefixes, max_size, get_growth, RefError::ScopeFull { max_size })
@@ -140,10 +179,9 @@ impl Update<'_> {
     /// Fails the commands under a whole namespace that would use the reserve, of all registers or of the receipts.
     async fn check_reserve(&mut self, repository: &ConfirmedRepository) -> Result<()> {
         let writer = self.writer;
-        let max_refs_size = repository.repositories.context.config.limits.max_refs_size as usize;
+        let limits = self.compute_scope_limits();
         let get_growth = |command: &Command| compute_growth_under(&writer.namespace_prefixes, command);
-        let (growth, reserve) = (self.sum_growth(get_growth), max_refs_size / RESERVE_DIVISOR);
-        let max_size = max_refs_size - reserve;
+        let (growth, max_size) = (self.sum_growth(get_growth), limits.max_total_size);
         let is_full = || growth > 0 && repository.handle.get_registers_size() + growth > max_size;
         if is_full() && !self.has_full_barrier {
             self.run_barrier(true).await?;
@@ -151,8 +189,7 @@ impl Update<'_> {
         if is_full() {
             self.fail_growing_commands(get_growth, RefError::TooManyRefs { max_size });
         }
-        let (receipts, max_size) =
-            ([build_register_prefix("").into()], compute_max_data_size(max_refs_size) - reserve);
+        let (receipts, max_size) = ([build_register_prefix("").into()], limits.max_receipts_size);
         let get_growth =
             |command: &Command| get_growth(command).min(compute_growth_under(&receipts, command));
         self.check_live_size(repository, &receipts, max_size, get_growth, RefError::TooManyRefs { max_size })

@@ -7,7 +7,7 @@ use refquorum_types::{ObjectFormat, RepositoryName};
 
 use super::*;
 use crate::RepositorySettings;
-use crate::test_node::TestNode;
+use crate::test_node::{TestNode, push_blob_to_ref, wait_until};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn proposes_a_stored_commit_only_once_a_majority_has_it() {
@@ -104,4 +104,21 @@ async fn check_copies_precede_proposal(link_kind: Option<ObjectKind>) {
     repository.read_all_refs().await.unwrap();
     drop(permits);
     assert_eq!(update.await.unwrap(), [Ok(())]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commits_with_a_barrier_while_a_majority_has_no_memory_for_unconfirmed_packs() {
+    let nodes = TestNode::start_cluster().await;
+    let repository = &TestNode::create_repository(&nodes).await[0];
+    let context = &nodes[0].cluster.context;
+    let capacity = context.unconfirmed_bytes.available_permits();
+    nodes[2..].iter().for_each(|node| _ = node.cluster.context.unconfirmed_bytes.forget_permits(capacity));
+    push_blob_to_ref(repository, RefName::from_trusted("refs/tags/a"), 1000).await.unwrap();
+    assert_eq!(
+        (context.counters.endorsed_updates.get(), context.counters.endorsement_fallbacks.get()),
+        (0, 1)
+    );
+    let is_released =
+        |node: &TestNode| node.cluster.context.unconfirmed_bytes.available_permits() == capacity;
+    wait_until("the unconfirmed pack has expired", || nodes[..2].iter().all(is_released)).await;
 }

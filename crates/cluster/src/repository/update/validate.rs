@@ -8,13 +8,13 @@ use refquorum_git::{
 };
 use refquorum_replication::{Command, Value};
 use refquorum_storage::Pin;
-use refquorum_types::{ObjectId, RefTarget};
+use refquorum_types::{ObjectId, RefName, RefTarget};
 
 use super::{RefError, Update};
 use crate::{Error, Repository, Result};
 
 /// An update of more refs reads its objects on a blocking thread.
-const MAX_INLINE_UPDATE_COUNT: usize = 16;
+pub(super) const MAX_INLINE_UPDATE_COUNT: usize = 16;
 /// A pack that inflates to more is validated on the blocking pool, so that it cannot stall an async worker.
 const MAX_INLINE_INFLATED_SIZE: u64 = 4 << 20;
 /// The audit of an update reads all refs rather than check more commits than this, and than that costs.
@@ -33,6 +33,11 @@ impl ValidatedPack {
     pub fn into_parts(self) -> (IndexedPack, Option<Pin>) {
         (self.pack, self.prerequisites_pin)
     }
+}
+
+/// Returns whether the ref `name` may point to an object of `kind`.
+pub(super) fn allows_kind(name: &RefName, kind: ObjectKind) -> bool {
+    kind == ObjectKind::Commit || !name.as_str().starts_with("refs/heads/")
 }
 
 impl Repository {
@@ -61,7 +66,7 @@ impl Repository {
         Ok(result.map(|pack| ValidatedPack { pack, prerequisites_pin }))
     }
 
-    fn select_check_level(&self, is_import: bool) -> CheckLevel {
+    pub(super) fn select_check_level(&self, is_import: bool) -> CheckLevel {
         if is_import {
             CheckLevel::for_import(self.get_settings().allow_fsck_errors)
         } else {
@@ -127,9 +132,7 @@ impl Update<'_> {
         for ((index, oid, command), target) in creations.zip(targets) {
             match target.filter(|_| !missing_oids.contains(&oid)) {
                 None => failures.push((index, RefError::MissingObject { oid })),
-                Some((kind, _))
-                    if kind != ObjectKind::Commit && command.name.as_str().starts_with("refs/heads/") =>
-                {
+                Some((kind, _)) if !allows_kind(&command.name, kind) => {
                     failures.push((index, RefError::NotCommit { oid, kind }));
                 }
                 Some((_, target)) => command.new = Some(Value::Object(target)),
