@@ -65,3 +65,20 @@ pub(crate) fn build_storage_options(config: &NodeConfig) -> StorageOptions {
         ..StorageOptions::new(&config.data_directory)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quarantines_two_corruptions_at_the_same_time_of_day() {
+        let directory = tempfile::tempdir().unwrap();
+        for expected_count in 0..=2 {
+            open_storage(StorageOptions::new(directory.path()), SystemTime::UNIX_EPOCH)
+                .unwrap()
+                .close_storage();
+            assert_eq!(list_quarantine_directories(directory.path()).unwrap().len(), expected_count);
+            fs::remove_dir_all(directory.path().join("log")).unwrap();
+        }
+    }
+}

@@ -95,3 +95,36 @@ impl ReplicaHost {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use refquorum_types::{ObjectFormat, RefName};
+
+    use super::*;
+    use crate::test_node::{TestNode, push_blob_to_ref};
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn objects_to_an_outdated_erasure_count_and_to_a_missing_prerequisite() {
+        let nodes = TestNode::start_cluster().await;
+        let repository = &TestNode::create_repository(&nodes).await[0];
+        let (context, handle) = (&nodes[0].cluster.context, &repository.handle);
+        let oid = push_blob_to_ref(repository, RefName::from_trusted("refs/tags/a"), 10).await.unwrap();
+        let missing_oid = ObjectFormat::Sha1.to_hash_kind().null();
+        handle.transfer.gate.set_erasure_count(1);
+        for (erasure_count, oid, expected) in
+            [(1, oid, true), (2, oid, true), (0, oid, false), (1, missing_oid, false)]
+        {
+            let mut reservation = Reservation {
+                conditions: Conditions {
+                    credential: Credential::for_node(),
+                    erasure_count,
+                    prerequisites: vec![oid],
+                },
+                _memory_permit: context.unconfirmed_bytes.clone().try_acquire_owned().unwrap(),
+                prerequisites_pin: None,
+            };
+            let actual = reservation.check_conditions(context, &handle.objects, &handle.transfer.gate);
+            assert_eq!(actual, expected, "erasure_count={erasure_count}, oid={oid}");
+        }
+    }
+}

@@ -6,8 +6,8 @@ use refquorum_git::{CommitRequest, PackWriter, build_commit, hash_object};
 use refquorum_types::{ObjectFormat, RepositoryName};
 
 use super::*;
-use crate::RepositorySettings;
 use crate::test_node::{TestNode, push_blob_to_ref, wait_until};
+use crate::{Cluster, RepositorySettings};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn proposes_a_stored_commit_only_once_a_majority_has_it() {
@@ -109,11 +109,17 @@ async fn check_copies_precede_proposal(link_kind: Option<ObjectKind>) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn commits_with_a_barrier_while_a_majority_has_no_memory_for_unconfirmed_packs() {
     let nodes = TestNode::start_cluster().await;
-    let repository = &TestNode::create_repository(&nodes).await[0];
-    let context = &nodes[0].cluster.context;
+    let name = TestNode::create_repository(&nodes).await[0].get_name().clone();
+    let Cluster { context, repositories, .. } = &*nodes[0].cluster;
     let capacity = context.unconfirmed_bytes.available_permits();
     nodes[2..].iter().for_each(|node| _ = node.cluster.context.unconfirmed_bytes.forget_permits(capacity));
-    push_blob_to_ref(repository, RefName::from_trusted("refs/tags/a"), 1000).await.unwrap();
+    // A node whose peers seem unresponsive, as on a loaded machine, starts with the barrier.
+    for index in (0..100).take_while(|_| context.counters.endorsement_fallbacks.get() == 0) {
+        let repository = repositories.open_repository(&name, 0).await.unwrap();
+        push_blob_to_ref(&repository, RefName::from_trusted(&format!("refs/tags/{index}")), 1000)
+            .await
+            .unwrap();
+    }
     assert_eq!(
         (context.counters.endorsed_updates.get(), context.counters.endorsement_fallbacks.get()),
         (0, 1)
