@@ -1,6 +1,7 @@
 //! What a node checks before it endorses an update, and how it stores the update's pack afterwards.
 
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use refquorum_replication::{TransactionId, Unconfirmed};
@@ -17,6 +18,8 @@ use crate::{Credential, NodeContext};
 
 /// The estimated memory of a waiting message without its attachment, per unit of its transaction's weight.
 const BYTES_PER_WEIGHT: usize = 512;
+/// A coordinator whose cluster time is further behind has probably been suspended. A barrier corrects that time.
+const MAX_CLOCK_LAG: Duration = Duration::from_secs(5);
 
 /// The content of [`UpdateRequest::conditions`](refquorum_replication::UpdateRequest::conditions).
 #[derive(Serialize, Deserialize)]
@@ -26,6 +29,8 @@ pub(crate) struct Conditions {
     pub erasure_count: u64,
     /// The objects that the update needs, and that neither its attachment nor a committed ref evidently has.
     pub prerequisites: Vec<ObjectId>,
+    /// The coordinator dates the change by about this time.
+    pub cluster_time: SystemTime,
 }
 
 #[cfg(test)]
@@ -56,8 +61,11 @@ impl Reservation {
         objects: &ObjectStore,
         gate: &InsertionGate,
     ) -> bool {
-        let Conditions { credential, erasure_count, prerequisites } = &self.conditions;
-        if !context.endorses_credential(*credential) || gate.get_erasure_count() > *erasure_count {
+        let Conditions { credential, erasure_count, prerequisites, cluster_time } = &self.conditions;
+        if !context.endorses_credential(*credential)
+            || gate.get_erasure_count() > *erasure_count
+            || context.get_min_cluster_time().is_some_and(|time| time > *cluster_time + MAX_CLOCK_LAG)
+        {
             return false;
         }
         if prerequisites.is_empty() {
@@ -119,6 +127,7 @@ mod tests {
                     credential: Credential::for_node(),
                     erasure_count,
                     prerequisites: vec![oid],
+                    cluster_time: context.get_system_time() + Duration::from_hours(1),
                 },
                 _memory_permit: context.unconfirmed_bytes.clone().try_acquire_owned().unwrap(),
                 prerequisites_pin: None,

@@ -77,7 +77,12 @@ impl Update<'_> {
         }
         let (request, intent) = self.build_transaction(snapshot, &permit, attachment, attached_oids).await;
         self.declare_intent(&intent).await?;
-        let conditions = Conditions { credential: self.writer.credential, erasure_count, prerequisites };
+        let conditions = Conditions {
+            credential: self.writer.credential,
+            erasure_count,
+            prerequisites,
+            cluster_time: repository.repositories.context.estimate_cluster_time(),
+        };
         let counters = &repository.repositories.context.counters;
         match repository.propose_unconfirmed_update(request, &conditions).await {
             UpdateOutcome::Committed => {}
