@@ -1,6 +1,6 @@
 # Endorsements replace the barrier of a small write
 
-The rules are in [docs/protocol.md](../docs/protocol.md#endorsements). No independent review has examined this change yet.
+The rules are in [docs/protocol.md](../docs/protocol.md#endorsements).
 
 ## Problem
 
@@ -41,6 +41,8 @@ The last column has the mutation, without its prefix `endorsement-`, with which 
 
 - That the barrier served only the token and the name. It also made the coordinator catch up. Without it, a node that has missed two updates more than 5 s ago
   sends a transaction whose outcome no peer remembers, and answers 504 instead of a rejection. `may_omit_prepare` makes such a node prepare first.
+- That the barrier had no further job. The review (by a model) found that it also corrected the cluster time of a node that had missed a suspension, which then dated its change too early. Endorsers now compare that time.
+- That a coordinator always has its own pack. After a timeout or a new epoch it has discarded the waiting message, so its own confirmed Accept counts as [relayed](bugs/b273-vote-without-attachment.md).
 - That a disk below its watermark is rare enough for the barrier. One run on a nearly full test machine had a far POST of 59 ms; the watermark is the inferred cause. The limit for pushed packs is now checked before the proposal.
 - That random schedules cover the root. Without the check of its version, 40,000 seeds found no violation, and without that of its votes, the first was seed 20,071. Two scripts now detect both.
 - That `keep_revocation` on three nodes can stand for an acknowledged revocation in a test. It raises no version, so the three objected, but the barrier afterwards revealed nothing and the write committed. The test now uses `revoke_tokens`.
@@ -50,6 +52,7 @@ The last column has the mutation, without its prefix `endorsement-`, with which 
 
 A node that has just lost its majority, and holds a ballot or delegates, answers 504 where the barrier gave 503, until it detects the failure. Peers that it does not hear may have confirmed the write.
 `RefusalTime` already allows that in the first 2 s of a fault. B66's test required 503. Its replacement, `token_validity::votes_for_no_write_that_no_majority_has_confirmed_after_its_request`, requires that the write never commits after a revocation.
+The settlement of a withdrawn creation leaves a tombstone of its first name, also for a revoked token. The barrier that follows makes the node adopt the revocation.
 
 ## The 2 s confirmation and the revocation's wait stay
 
@@ -85,11 +88,10 @@ The second load has `--duration 6s --warm-up 2s --push-rate 6000 --post-only --p
 The saturation rate is not measured. It may have fallen, because one task now inserts all packs of a replica, where the request and frame threads shared that work.
 
 Seeds 2,000 to 101,999 of the protocol simulation passed, with 60,676 endorsed commits and 182,518 updates that began after their invalidation. All 17 new mutations were detected.
-Seeds 10,000 to 10,599 of the whole-node simulation passed, as did the reproductions of B59 to B78, B111 and B250. Those runs precede the `is_dropped` argument of `handle_store_end`.
+Seeds 10,000 to 10,599 of the whole-node simulation passed, as did the reproductions of B59 to B78, B111 and B250. The review repeated the reproductions and the mutations, and ran 30,000 and 150 seeds from 7,000,000 on.
 
 ## Not built
 
-- **The cluster version.** The gate is version 7. If a release has version 7 without these messages, the gate in `may_use_endorsements` must become the next version, because such a node cannot decode them.
 - **Small writes that keep the barrier:** JSON commits and keyed transactions, which read or date a receipt first; a pack with a new annotated tag, which is peeled only from the store;
   a pack under `max_stored_size`, whose reservation is part of the insertion; more than 16 refs or 32 prerequisites; repositories without `has_only_valid_objects`; writes of the catalog and the map.
 - **Promises as endorsements.** An update that needs a Prepare sends its Accept unconfirmed all the same. That costs frames, but no round trip.
@@ -100,9 +102,8 @@ Seeds 10,000 to 10,599 of the whole-node simulation passed, as did the reproduct
 ## Not tested
 
 - The concatenation of endorsements has no test of its own, and only benchmarks run endorsements on a replica's own thread.
-- On whole nodes, no test makes an endorser object for its erasure count, awaited garbage or a newer root, or makes a proxied write withdraw. The protocol simulation covers the count and the root, with its own host. Random whole-node schedules write with `Credential::for_node()`.
+- On whole nodes, no test makes an endorser object for awaited garbage or a newer root, or makes a proxied write withdraw. The protocol simulation covers the count and the root, with its own host. Random whole-node schedules write with `Credential::for_node()`.
 - The protocol simulation models an erasure as a count that nodes adopt, not as a register with a collection.
-- A coordinator whose waiting message was discarded, by its timeout or a new epoch, and which then recovers its own transaction, fetches the objects instead of inserting its pack. It thus votes without verifying its duplicates (B250), as does a peer that receives only the delegate's Accept.
 - `may_omit_prepare` uses the monotonic clock. After a suspension that stops it, a stale write or one to a purged repository can get 504 instead of its rejection.
 - After an endorsed commit, `confirm_root` returns without a read, although this node's revocation list may be outdated. No route reads or writes after its update today.
-- Not run: the mutations that predate this change, except `delegation-times-out-as-refusal`; the whole integration suite; an independent check of a client record under revocations and purges; HTTPS; the large repository; real `git push` latency.
+- Not run: the mutations that predate this change, except `delegation-times-out-as-refusal`; an independent check of a client record under revocations and purges; HTTPS; the large repository; real `git push` latency.
