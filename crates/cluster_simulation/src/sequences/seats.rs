@@ -100,6 +100,12 @@ fn reinstalled_founders_wait_for_the_later_members() {
         for name in ["east-1", "east-2", "west-1"] {
             simulation.change_node_through("far-1", name, NodeCommand::Drain).await;
         }
+        // `settle_cluster` activates the drained nodes again if their moves outlast its intervention interval.
+        let is_drained = |status: &ClusterStatus| {
+            ["east-1", "east-2", "west-1"].iter().all(|name| find_node(status, name).seat_count == 0)
+                && status.is_settled
+        };
+        simulation.wait_for_status("far-1", "the nodes are drained", is_drained).await?;
         simulation.settle_cluster().await?;
         simulation.apply_to_machines(&LATER_NAMES, Machine::kill_process);
         simulation.erase_machines(&FOUNDER_NAMES);
