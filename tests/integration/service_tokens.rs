@@ -176,7 +176,7 @@ fn history_has_the_token_id_and_subject_on_every_node() {
         let actual: Vec<_> = changes.map(|change| json!([change["token_id"], change["subject"]])).collect();
         assert_eq!(actual, expected, "node_name={node_name}");
     }
-    let line = cluster.run_admin(&format!("repo history {} {MAIN} --limit 1", remote.name));
+    let line = cluster.run_admin(&format!("repo history {} {MAIN} --limit 1 --show-tokens", remote.name));
     assert!(line.ends_with(&format!(" {} é\"42", expected[0][0].as_str().unwrap())), "line={line}");
 }
 

@@ -24,6 +24,9 @@ pub struct HistoryArguments {
     /// Print at most this many changes [default: all]
     #[arg(long, value_name = "COUNT")]
     limit: Option<NonZeroUsize>,
+    /// Append the id and the subject of the token to each line. The JSON output always has them
+    #[arg(long)]
+    show_tokens: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,7 +58,8 @@ pub(crate) fn print_history(client: &Client, output: Output, arguments: &History
             let [old_oid, new_oid, token_id, subject] =
                 [&change.old_oid, &change.new_oid, &change.token_id, &change.subject]
                     .map(|text| text.as_deref().unwrap_or("-"));
-            output.print_result(change, format_args!("{time} {old_oid} {new_oid} {token_id} {subject}"))?;
+            let suffix = if arguments.show_tokens { format!(" {token_id} {subject}") } else { String::new() };
+            output.print_result(change, format_args!("{time} {old_oid} {new_oid}{suffix}"))?;
         }
         remaining_count = remaining_count.saturating_sub(page.changes.len());
         cursor_parameter = page.next_cursor.map(|cursor| format!("&cursor={cursor}"));

@@ -81,7 +81,7 @@ pub enum RepositoryCommand {
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
         retention: Option<Duration>,
     },
-    /// Print the time, old value, new value, token id and subject of each retained change of a ref, newest first
+    /// Print the time, old value and new value of each retained change of a ref, newest first
     History(history::HistoryArguments),
     /// Check that all five replicas vote and have the same refs
     Verify(verification::VerifyArguments),
