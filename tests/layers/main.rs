@@ -60,6 +60,7 @@ const SERVER_LAYERS: Layers = &[
     &["route"],
     &["response"],
     &["budget"],
+    &["clone_queue"],
     &["task_queue"],
     &["connection"],
     &["token"],

@@ -1,6 +1,5 @@
 //! Tests of the public API, many of them against the `git` binary.
 
-mod base_pack;
 mod clonability;
 mod commit_graph;
 mod fetch;
@@ -13,6 +12,7 @@ mod push;
 mod reader;
 mod server;
 mod shallow;
+mod snapshot;
 mod stored_objects;
 mod support;
 mod temporary_files;

@@ -19,6 +19,7 @@ use super::FetchRefs;
 use super::haves::record_received_tip;
 use super::keepalive::wait_with_keepalives;
 use crate::call::{Call, RequestId, get_protocol_version};
+use crate::clone_queue::ClonePermit;
 use crate::error::{Error, Result};
 use crate::listing::{LineFormat, ListingWriter};
 use crate::read_batch::ReadBatch;
@@ -114,6 +115,7 @@ struct FetchTask {
     request: Arc<FetchRequest>,
     snapshot: RefSnapshot,
     _pin: Pin,
+    clone_permit: Option<ClonePermit>,
 }
 
 impl FetchTask {
@@ -131,6 +133,7 @@ impl FetchTask {
         reservation: &Reservation,
         output: &mut dyn Write,
     ) -> Result<()> {
+        self.clone_permit.iter().for_each(|permit| permit.attach_reservation(reservation));
         let response = response.map_or_else(|| self.prepare_response(reservation), Ok)?;
         Ok(response.write_response(&self.repository.get_reader().with_reservation(reservation), output)?)
     }
@@ -160,6 +163,10 @@ async fn generate_response(
     request: Arc<FetchRequest>,
     snapshot: RefSnapshot,
 ) -> Result<Response> {
+    let clone_permit = match request.is_depth_one_clone() {
+        true => Some(Box::pin(call.server.clone_queues.acquire_permit(repository.get_id())).await?),
+        false => None,
+    };
     let refs = FetchRefs { repository, snapshot: &snapshot };
     record_received_tip(call, &request, &refs);
     let (pin, is_cheap) = (repository.pin_objects(request.list_pin_oids(&refs)).await?, request.is_cheap());
@@ -172,7 +179,13 @@ async fn generate_response(
     }
     let missing_oids: HashSet<_> = pin.get_missing().iter().collect();
     let lacks_want = request.get_wants().iter().any(|oid| missing_oids.contains(oid));
-    let task = FetchTask { repository: repository.clone(), request: request.clone(), snapshot, _pin: pin };
+    let task = FetchTask {
+        repository: repository.clone(),
+        request: request.clone(),
+        snapshot,
+        _pin: pin,
+        clone_permit,
+    };
     if is_cheap {
         let reservation = call.server.budgets.request_memory.create_reservation(ShortagePolicy::Fail);
         let mut output = Vec::with_capacity(256);
