@@ -153,10 +153,9 @@ impl NodeContext {
     /// arrival of a request, no earlier revocation covers the token, and three fresh clocks say that it is valid.
     pub(crate) fn endorses_credential(&self, credential: Credential) -> bool {
         credential.0.is_none_or(|token| {
-            let RevocationKey { id, expires_at } = token.get_revocation_key();
             let has_expired = token.expiry_rule != ExpiryRule::Unchecked
                 && self.get_system_time() >= token.get_expiry_time();
-            !has_expired && !self.is_token_revoked(id, expires_at)
+            !has_expired && !self.has_revocation(token.get_revocation_key())
         })
     }
 

@@ -158,7 +158,7 @@ impl Landings {
             LandChange { name, repository: repository.get_id().clone(), token_key, writer, request, pack };
         let outcome = self.call_replicas(&message).await;
         if outcome.is_ok() && !is_rejection(&outcome) {
-            repository.record_remote_confirmation();
+            repository.record_endorsed_commit();
         }
         Ok(outcome?)
     }

@@ -169,7 +169,8 @@ impl Repository {
     }
 
     /// The endorsements of a commit have confirmed the name and the request's credential, so its answer needs no read.
-    pub(super) fn record_endorsed_commit(&self) {
+    /// The same holds after a landing replica has confirmed them.
+    pub(crate) fn record_endorsed_commit(&self) {
         self.root_check.has_started.store(true, Ordering::Release);
         self.root_check.has_passed.store(true, Ordering::Release);
     }
@@ -177,12 +178,6 @@ impl Repository {
     /// Once this is true, [`Self::confirm_root`] proves nothing to a request that arrives later.
     pub fn has_started_read(&self) -> bool {
         self.root_check.has_started.load(Ordering::Acquire)
-    }
-
-    /// Another replica has confirmed the name and the credential of the request, so its answer needs no read.
-    pub(crate) fn record_remote_confirmation(&self) {
-        self.root_check.has_started.store(true, Ordering::Release);
-        self.root_check.has_passed.store(true, Ordering::Release);
     }
 
     /// Returns a snapshot in which the selected refs are at least as new as every update that was

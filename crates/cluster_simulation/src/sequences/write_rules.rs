@@ -1,7 +1,11 @@
-//! A coordinator that has missed a change of `read_only` or `protected_refs`.
+//! Pushes under `read_only` and `protected_refs`, also through a node that has missed their change.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use refquorum_check::history::{Rejection, Response};
 use refquorum_cluster::{Credential, MutableSettings, ProtectedRefs};
+use refquorum_replication::Message;
 use refquorum_types::{RefPattern, RepositoryName};
 use tokio::time::{sleep, timeout};
 
@@ -62,10 +66,39 @@ fn obeys_a_missed_change_of_read_only() {
     check_missed_changes(|settings, is_enabled| settings.read_only = is_enabled);
 }
 
+fn protect_branch(settings: &mut MutableSettings, is_enabled: bool) {
+    let pattern = RefPattern::parse_str(REF_NAMES[0]).ok().filter(|_| is_enabled);
+    settings.protected_refs = ProtectedRefs::new(pattern.as_slice());
+}
+
 #[test]
 fn obeys_a_missed_change_of_protected_refs() {
-    check_missed_changes(|settings, is_enabled| {
-        let pattern = RefPattern::parse_str(REF_NAMES[0]).ok().filter(|_| is_enabled);
-        settings.protected_refs = ProtectedRefs::new(pattern.as_slice());
+    check_missed_changes(protect_branch);
+}
+
+#[test]
+fn fast_forward_and_push_of_an_unprotected_branch_use_endorsements() {
+    run_sequence(&[], 1, async |simulation| {
+        simulation.create_repository("east-1", REPOSITORY).await?;
+        change_rule_without_node(simulation, "far-1", protect_branch, true).await;
+        simulation.push_commit("east-1", REPOSITORY, false).await?;
+        for (names, is_forced) in
+            [(&REF_NAMES[..1], false), (&REF_NAMES[1..2], true), (&REF_NAMES[1..2], true)]
+        {
+            let is_unconfirmed = Arc::new(AtomicBool::new(false));
+            let filter_flag = is_unconfirmed.clone();
+            simulation.set_loss_filter(move |_, _, message| {
+                filter_flag.fetch_or(matches!(message, Message::Unconfirmed(_)), Ordering::Relaxed);
+                false
+            });
+            let mut call = simulation.workload.build_push(REPOSITORY, names, is_forced);
+            call.is_spooled = false;
+            let response = simulation.send_call(simulation.get_machine("east-1"), call).await;
+            assert!(
+                response.is_success() && is_unconfirmed.load(Ordering::Relaxed),
+                "names={names:?}, response={response:?}"
+            );
+        }
+        Ok(())
     });
 }

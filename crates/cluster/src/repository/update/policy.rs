@@ -35,7 +35,7 @@ impl Update<'_> {
     }
 
     /// Returns whether the commands evidently pass [`Self::enforce_policy`] although their pack is not stored. Each
-    /// rule that needs stored objects must make this false.
+    /// rule that needs stored objects must make this false. The caller also proves [`Self::list_unverified_moves`].
     pub(super) fn allows_unstored_objects(&self, settings: &MutableSettings, has_pack: bool) -> bool {
         !(has_pack && settings.max_stored_size.is_some()) && self.find_violations(settings).is_empty()
     }
