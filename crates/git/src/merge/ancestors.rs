@@ -149,7 +149,7 @@ impl<'a> Ancestors<'a> {
         Ok(commits)
     }
 
-    /// Adds an ancestor of the tip, and its descendants.
+    /// Adds an ancestor of the tip, and all that the tip has gained over it. Any of those may be a rebased copy.
     fn extend_cache(&mut self, objects: &NewObjects<'_>, base: ObjectId) -> Result<()> {
         if self.contains_commit(&base) {
             return Ok(());
@@ -161,7 +161,7 @@ impl<'a> Ancestors<'a> {
             oids.into_iter().map(|oid| load_summary(objects, oid)).collect::<Result<_>>()?;
         // No error may occur after the first insertion, or the cache would lack descendants.
         self.cache.older.insert_commit(&load_summary(objects, base)?);
-        commits.iter().for_each(|commit| self.cache.insert_descendant(commit));
+        commits.iter().for_each(|commit| self.cache.older.insert_commit(commit));
         Ok(())
     }
 

@@ -78,11 +78,11 @@ pub(super) async fn land_push(
 
     let mut output = Vec::new();
     if request.capabilities.side_band {
-        let remark = if old_oid.is_some() { "" } else { " (the branch already had this change)" };
+        let remark = if old_oid.is_some() { "" } else { "The branch already had this change.\n" };
         encode_band(
             &mut output,
             Band::Progress,
-            format!("Landed on {target} as {new_oid}{remark}\n").as_bytes(),
+            format!("Landed on {target} as {new_oid}\n{remark}").as_bytes(),
         );
     }
     encode_rewritten_report(

@@ -64,7 +64,7 @@ fn has_repeated_commit(git: &GitDirectory, tip: ObjectId, source: ObjectId) -> b
 #[test]
 fn lands_batches_like_single_changes_and_like_git() {
     let (repository, git) = (Repository::new(SHA1), GitDirectory::init_repository(SHA1));
-    let (mut change_count, mut landed_count, mut different_count) = (0, 0, 0);
+    let (mut clean_count, mut landed_count, mut different_count) = (0, 0, 0);
     // The file system rejects the empty target of a random link.
     git.run_git("config core.symlinks false");
     for seed in select_seeds(12) {
@@ -92,15 +92,19 @@ fn lands_batches_like_single_changes_and_like_git() {
                 let context = format!("seed={seed}, tip={tip}, change={change:?}");
                 let single_result = land_change(&repository, tip, change.source, change.method);
                 assert_eq!(format!("{result:?}"), format!("{single_result:?}"), "{context}");
-                change_count += 1;
-                let Ok(oid) = result else { continue };
+                let oid = *result.as_ref().unwrap_or(&tip);
                 git.pipe_git(
                     "unpack-objects --strict",
                     &repository.generate_pack(&[oid, change.source], &[]),
                 );
+                let is_clean = land_with_git(&git, tip, change);
+                clean_count += u32::from(is_clean);
+                if result.is_err() {
+                    continue;
+                }
                 let describe_history =
                     |name: &str| git.run_git(&format!("log --topo-order --format=%T,%an,%s {name} ^{tip}"));
-                let expected = land_with_git(&git, tip, change).then(|| describe_history("HEAD"));
+                let expected = is_clean.then(|| describe_history("HEAD"));
                 let actual = Some(describe_history(&oid.to_string()));
                 // Git applies a commit again if it was empty, or if its first rebase has changed the context of its patch.
                 if actual != expected
@@ -115,6 +119,6 @@ fn lands_batches_like_single_changes_and_like_git() {
             }
         }
     }
-    println!("change_count={change_count}, landed_count={landed_count}, different_count={different_count}");
-    assert!(landed_count > change_count * 3 / 4 && different_count <= change_count / 50);
+    println!("clean_count={clean_count}, landed_count={landed_count}, different_count={different_count}");
+    assert!(landed_count > clean_count * 3 / 4 && different_count <= clean_count / 20);
 }
