@@ -49,6 +49,8 @@ fn land_with_git(git: &GitDirectory, tip: ObjectId, Change { source, method, .. 
         git.try_git(&format!("commit -q -C {source}"), b"");
     }
     if !is_success {
+        // A command that has crashed leaves its lock.
+        std::fs::remove_file(git.join_path(".git/index.lock")).ok();
         git.try_git("rebase --abort", b"");
     }
     is_success
