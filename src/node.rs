@@ -21,7 +21,7 @@ fn initialize_logging(log_format: LogFormat) -> Result<()> {
         LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => builder.json().init(),
     }
-    LogWriter::start_thread().context("cannot start the thread of the log")
+    LogWriter::start_output().context("cannot start the thread of the log")
 }
 
 /// Replaces this process by a new one with the same id and arguments, and returns only the error if that fails.

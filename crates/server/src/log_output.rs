@@ -3,6 +3,7 @@
 //! All lines pass through one bounded queue. A diagnostic line is written by its own thread if the output has room, so
 //! it survives an abort. Audit lines are written in batches.
 
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::collections::VecDeque;
 use std::io::{self, Stderr};
 use std::os::fd::AsFd;
@@ -66,7 +67,7 @@ impl<F: AsFd> LogOutput<F> {
             }
             chunk.clear();
             chunk.extend(self.queue.lock().range(..remaining_size.min(MAX_WRITE_SIZE)));
-            // The message of a panic bypasses the queue, and must not split a line.
+            // Another process may write to the same file, and must not split a line.
             chunk.truncate(
                 chunk.iter().rposition(|byte| *byte == b'\n').map_or(chunk.len(), |index| index + 1),
             );
@@ -89,8 +90,18 @@ impl<F: AsFd> LogOutput<F> {
 pub struct LogWriter;
 
 impl LogWriter {
-    /// Starts the thread that writes the queued lines.
-    pub fn start_thread() -> io::Result<()> {
+    /// Starts the thread that writes the queued lines, and makes a panic write them too.
+    pub fn start_output() -> io::Result<()> {
+        // The default hook would lose the queue at the abort, and a stalled reader would prevent the abort.
+        std::panic::set_hook(Box::new(|info| {
+            let (thread, backtrace) = (std::thread::current(), Backtrace::capture());
+            let mut message = format!("thread '{}' {info}\n", thread.name().unwrap_or("<unnamed>"));
+            if backtrace.status() == BacktraceStatus::Captured {
+                message += &format!("{backtrace}\n");
+            }
+            STANDARD_ERROR.enqueue_line(message.as_bytes(), Priority::High);
+            Self::drain_queue();
+        }));
         let write_batches = || {
             let mut reported_count = 0;
             loop {
@@ -153,6 +164,34 @@ mod tests {
         }
         drop(output);
         assert!(reader.join().unwrap() == expected + &last_line);
+    }
+
+    #[test]
+    fn panic_writes_the_queue_and_ends_despite_a_stalled_reader() {
+        const LINE_COUNT_VARIABLE: &str = "REFQUORUM_TEST_QUEUED_LINE_COUNT";
+        if let Ok(line_count) = std::env::var(LINE_COUNT_VARIABLE) {
+            LogWriter::start_output().unwrap();
+            STANDARD_ERROR.enqueue_line(&b"line\n".repeat(line_count.parse().unwrap()), Priority::Low);
+            panic!("violated invariant");
+        }
+        // Nothing reads the pipe before the exit.
+        let run_child = |line_count: usize| {
+            let mut child = std::process::Command::new(std::env::current_exe().unwrap())
+                .args(["panic_writes_the_queue_and_ends_despite_a_stalled_reader", "--nocapture"])
+                .env(LINE_COUNT_VARIABLE, line_count.to_string())
+                .stdout(std::process::Stdio::null())
+                .stderr(std::process::Stdio::piped())
+                .spawn()
+                .unwrap();
+            assert!(!child.wait().unwrap().success());
+            io::read_to_string(child.stderr.unwrap()).unwrap()
+        };
+        let output = run_child(1);
+        assert!(
+            output.starts_with("line\nthread ") && output.contains("violated invariant"),
+            "output={output}"
+        );
+        assert!(run_child(1 << 20).lines().all(|line| line == "line"));
     }
 
     #[test]
