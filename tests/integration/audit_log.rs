@@ -61,6 +61,9 @@ fn logs_one_line_per_write_and_administrative_request() {
         agent.call_api(node_name, "DELETE", "", &Value::Null).expect_status(403);
         remote.call_api(node_name, "PATCH", "", &json!({"read_only": false})).expect_status(200);
         remote.call_api(node_name, "PATCH", "", &json!({"password": "private content"})).expect_status(422);
+        agent
+            .call_api(node_name, "POST", "/commits", &json!({"changes": ["private content"]}))
+            .expect_status(422);
         let path = format!("repos/{}?token={}", remote.name, remote.token.replace('.', "%2E"));
         cluster
             .call_api_with_token("private content", node_name, "DELETE", &path, &Value::Null)
@@ -81,6 +84,7 @@ fn logs_one_line_per_write_and_administrative_request() {
             json!({"method": "DELETE", "outcome": "rejected", "status": 403, "subject": subject}),
             json!({"method": "PATCH", "outcome": "acknowledged", "body": {"read_only": false}}),
             json!({"method": "PATCH", "status": 422, "body": null}),
+            json!({"method": "POST", "status": 422, "error": "invalid JSON body"}),
             json!({"path": format!("/api/v1/repos/{}?token=[token]", remote.name), "status": 401, "token_id": null}),
         ]);
     }

@@ -23,6 +23,8 @@ use crate::token::{Claims, redact_tokens};
 
 pub(crate) const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-request-id");
 pub(crate) const GIT_PROTOCOL_HEADER: HeaderName = HeaderName::from_static("git-protocol");
+/// Starts the message of a parser error, which can quote any value of the body.
+pub(crate) const INVALID_JSON_PREFIX: &str = "invalid JSON body";
 /// Bounds the attempts of a request whose repository keeps being renamed or deleted.
 pub(crate) const MAX_ATTEMPT_COUNT: usize = 3;
 /// The milliseconds for which a proxied long poll has already waited.
@@ -182,7 +184,7 @@ pub(crate) async fn parse_json_body<T: DeserializeOwned + Send + 'static>(
             return Err(Error::from_invalid("invalid JSON body: expected an object, not an array"));
         }
         serde_json::from_slice(if json.is_empty() { b"{}" } else { json }).map_err(|error| {
-            let message = redact_tokens(&format!("invalid JSON body: {error}"));
+            let message = redact_tokens(&format!("{INVALID_JSON_PREFIX}: {error}"));
             if error.is_data() { Error::from_invalid(message) } else { Error::from_malformed(message) }
         })
     };

@@ -11,7 +11,7 @@ use serde::{Serialize, Serializer};
 use serde_json::Value;
 
 use super::json::encode_json_line;
-use crate::call::{RequestId, decode_component};
+use crate::call::{INVALID_JSON_PREFIX, RequestId, decode_component};
 use crate::error::{Error, Result};
 use crate::log_output::Priority;
 use crate::response::Response;
@@ -205,7 +205,9 @@ impl AuditEntry {
     }
 
     pub fn set_error(&mut self, error: &Error) {
-        self.error = Some(truncate_text(error.to_string().as_bytes(), MAX_TEXT_LENGTH));
+        let message = error.to_string();
+        let message = if message.starts_with(INVALID_JSON_PREFIX) { INVALID_JSON_PREFIX } else { &message };
+        self.error = Some(truncate_text(message.as_bytes(), MAX_TEXT_LENGTH));
         self.set_outcome(error.classify_error().0);
     }
 
