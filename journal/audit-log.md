@@ -28,3 +28,8 @@ Only the last was built. The node that decides the outcome logs, because a proxy
 | wait for the host's CPUs, s | 56, 105, 49 | 54, 108, 114 |
 
 The CPU times overlap. The p50 follows the host's load, and the p99 is too noisy to show a small difference.
+
+## Review
+
+- A panic aborted without writing the queue, and its own message blocked on a full pipe. A hook now queues the message and waits at most 2 s for the reader.
+- `error` had the JSON parser's message, which quotes a value of the wrong type, such as the content of a file.

@@ -47,3 +47,9 @@ The entry of a vote may belong to a failed transaction. A listing shows its toke
 | A new administrative route | Needs an admin token until it is listed. | |
 
 Two things assumed an admin token. The cursor of `renamed=true` could contain the name of another owner's repository, and the commands read `GET /cluster` before each write.
+
+## Review
+
+Five clients force-pushed through five nodes, 1,021 times with success, while a rule was set and lifted 60 times. No ref changed after the acknowledgement of a rule.
+
+A token has its issuer's id but not its key, so it outlasts the removal of that key. The same holds for the tokens that an admin token issues, and the manual now says so.
