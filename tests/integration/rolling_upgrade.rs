@@ -168,15 +168,19 @@ impl<'a> CheckRun<'a> {
         self.wait_for_writes();
         assert!(self.process.wait().unwrap().success(), "`refquorum check` has found a violation");
         let is_unexcused_failure = |operation: &Operation| {
-            let overlaps_outage = |(node_name, start, end): &(&str, Time, Time)| {
-                let is_called =
-                    operation.second_node.iter().chain([&operation.node]).any(|name| name == node_name);
-                (is_called || needs_every_replica(operation, node_name))
-                    && (operation.end >= *start && operation.start <= *end)
-            };
+            let outages = self
+                .outages
+                .iter()
+                .filter(|(_, start, end)| operation.end >= *start && operation.start <= *end);
+            let stopped_names = Vec::from_iter(outages.map(|(node_name, ..)| *node_name));
+            let is_stopped_node_called = operation
+                .second_node
+                .iter()
+                .chain([&operation.node])
+                .any(|name| stopped_names.contains(&name.as_str()));
             let is_answered =
                 operation.response.is_success() || matches!(operation.response, Response::Rejected(..));
-            !is_answered && !self.outages.iter().any(overlaps_outage)
+            !is_answered && !is_stopped_node_called && !needs_every_replica(operation, &stopped_names)
         };
         let mut failures = read_history(&get_history_path(&self.directory)).unwrap();
         failures.retain(
@@ -187,16 +191,23 @@ impl<'a> CheckRun<'a> {
     }
 }
 
-/// Returns whether `operation` has a documented failure of a request that needs the answer of `stopped_name`.
-fn needs_every_replica(operation: &Operation, stopped_name: &str) -> bool {
+/// Returns whether `operation` has a documented failure of a request that needs the answers of `stopped_names`.
+fn needs_every_replica(operation: &Operation, stopped_names: &[&str]) -> bool {
+    let names_only_stopped_nodes = |text: &str| {
+        let names = Vec::from_iter(NODES.into_iter().filter(|name| text.contains(name)));
+        !names.is_empty() && names.iter().all(|name| stopped_names.contains(name))
+    };
     match (&operation.request, &operation.response) {
         // Only all five replicas together can reject a push for a missing object.
         (Request::UpdateRefs(transaction), Response::Refused(text)) => {
-            transaction.reuses_objects && text.contains("the replicas that may retain object")
+            !stopped_names.is_empty()
+                && transaction.reuses_objects
+                && transaction.pack_size > 0
+                && text.contains("the replicas that may retain object")
         }
-        (_, Response::Unknown(text)) => {
-            text.split_once("are not erased from").is_some_and(|(_, names)| names.contains(stopped_name))
-                || text.contains(&format!("repeat the purge once {stopped_name} can list its bundles"))
+        (Request::PurgeRepository | Request::CollectGarbage, Response::Unknown(text)) => {
+            (text.contains("are not erased from") || text.contains("can list its bundles"))
+                && names_only_stopped_nodes(text)
         }
         _ => false,
     }
