@@ -44,7 +44,7 @@ fn reads_commits_trees_and_files() {
         ("/refs?prefx=refs/tags/", 422, "invalid_request"),
         ("/refs?prefix", 422, "invalid_request"),
         (&format!("/{MAIN}?known_oid={first_oid}"), 422, "invalid_request"),
-        ("/commits/main", 422, "invalid_request"),
+        ("/commits/main~1", 422, "invalid_request"),
         (&format!("/commits/{}", "1".repeat(40)), 404, "object_not_found"),
     ];
     for (suffix, status, code) in cases {

@@ -64,6 +64,7 @@ mod replica_states;
 mod request_resources;
 mod restored_revocations;
 mod resumed_snapshots;
+mod review_reads;
 mod revocation;
 mod rolling_restart;
 mod rolling_upgrade;

@@ -25,8 +25,23 @@ pub enum FileChange {
     /// Creates or replaces a file. `mode` is `FILE`, `EXECUTABLE` or `SYMLINK`. Without it, the file is
     /// executable if the parent commit has an executable at `path`.
     Write { path: Vec<u8>, mode: Option<FileMode>, content: Bytes },
+    /// Like `Write`, for a stored blob that the caller has pinned, or with the mode `GITLINK` for any commit.
+    Link { path: Vec<u8>, mode: Option<FileMode>, oid: ObjectId },
     /// Deletes a file or a directory, which must exist.
     Delete { path: Vec<u8> },
+}
+
+impl FileChange {
+    fn get_path(&self) -> &[u8] {
+        let (Self::Write { path, .. } | Self::Link { path, .. } | Self::Delete { path }) = self;
+        path
+    }
+}
+
+#[derive(Clone, Copy)]
+enum FileContent<'a> {
+    New(&'a [u8]),
+    Linked(&'a ObjectId),
 }
 
 #[derive(Clone, Debug)]
@@ -54,7 +69,7 @@ pub struct BuiltCommit {
 struct PathChanges<'a> {
     path: &'a [u8],
     is_deleted: bool,
-    file: Option<(Option<FileMode>, &'a [u8])>,
+    file: Option<(Option<FileMode>, FileContent<'a>)>,
     children: BTreeMap<&'a [u8], PathChanges<'a>>,
 }
 
@@ -100,10 +115,7 @@ pub fn build_commit(reader: &ObjectReader<'_>, request: &CommitRequest) -> Resul
 
 /// Returns the memory that the builder needs for the distinct names and directories of `changes`.
 fn estimate_path_memory(changes: &[FileChange]) -> usize {
-    let mut paths: Vec<&[u8]> = changes
-        .iter()
-        .map(|(FileChange::Write { path, .. } | FileChange::Delete { path })| &path[..])
-        .collect();
+    let mut paths: Vec<&[u8]> = changes.iter().map(FileChange::get_path).collect();
     paths.sort_unstable();
     let count_new_directories = |(path, previous): (&&[u8], &&[u8])| {
         let common_length = path.iter().zip(*previous).take_while(|(left, right)| left == right).count();
@@ -129,7 +141,7 @@ fn check_signature(role: &str, signature: &Signature) -> Result<()> {
 
 impl<'a> PathChanges<'a> {
     fn insert_change(&mut self, change: &'a FileChange) -> Result<()> {
-        let (FileChange::Write { path, .. } | FileChange::Delete { path }) = change;
+        let path = change.get_path();
         let names = path.split(|byte| *byte == b'/');
         check_limit("max_path_depth", MAX_PATH_DEPTH, names.clone().count() as u64)?;
         if path.contains(&0) {
@@ -148,8 +160,15 @@ impl<'a> PathChanges<'a> {
                 mode: mode @ (None | Some(FileMode::FILE | FileMode::EXECUTABLE | FileMode::SYMLINK)),
                 content,
                 ..
-            } => node.file.replace((*mode, content)).is_some(),
-            FileChange::Write { mode: Some(mode), .. } => {
+            } => node.file.replace((*mode, FileContent::New(content))).is_some(),
+            FileChange::Link {
+                mode:
+                    mode @ (None
+                    | Some(FileMode::FILE | FileMode::EXECUTABLE | FileMode::SYMLINK | FileMode::GITLINK)),
+                oid,
+                ..
+            } => node.file.replace((*mode, FileContent::Linked(oid))).is_some(),
+            FileChange::Write { mode: Some(mode), .. } | FileChange::Link { mode: Some(mode), .. } => {
                 return Err(reject_path(path, &format!("unsupported mode {:o}", mode.0)));
             }
         };
@@ -251,7 +270,20 @@ impl Builder<'_> {
             let old_mode = old_entry.and_then(|(mode, _)| mode.normalize_mode());
             let mode =
                 mode.or(old_mode.filter(|mode| *mode == FileMode::EXECUTABLE)).unwrap_or(FileMode::FILE);
-            entry = Some((mode, self.add_object(ObjectKind::Blob, content, None)?));
+            let oid = match content {
+                FileContent::New(data) => self.add_object(ObjectKind::Blob, data, None)?,
+                FileContent::Linked(oid) if mode == FileMode::GITLINK => *oid,
+                FileContent::Linked(oid) => match self.reader.get_entry(oid)?.header.kind {
+                    ObjectKind::Blob => *oid,
+                    kind => {
+                        return Err(reject_path(
+                            changes.path,
+                            &format!("oid={oid} is a {kind}, expected a blob"),
+                        ));
+                    }
+                },
+            };
+            entry = Some((mode, oid));
         }
         Ok(entry)
     }

@@ -4,13 +4,16 @@
 //! [`write_pack`] generates a pack from it. [`receive_pack`] and [`upload_pack`] are the wire protocol.
 
 mod advertisement;
+mod archive;
 mod audit;
 mod cache;
 mod cancellation;
+mod chunk_lengths;
 mod commit_builder;
 mod commit_graph;
 mod content;
 pub mod delta;
+pub mod diff;
 mod entry;
 mod error;
 mod generate;
@@ -33,11 +36,12 @@ pub mod trailers;
 pub mod upload_pack;
 mod zlib;
 
+pub use archive::{Archive, ArchiveFormat};
 pub use audit::Auditor;
 pub use cache::{CacheKey, ObjectCache};
 pub use cancellation::CancellationGuard;
 pub use commit_builder::{BuiltCommit, CommitRequest, FileChange, build_commit};
-pub use commit_graph::CommitGraph;
+pub use commit_graph::{CommitGraph, LogPage, LogPosition, LogQuery};
 pub use content::Content;
 pub use entry::{
     Delta, EntryHeader, EntryScanner, EntrySource, IndexedPack, MAX_DELTA_DEPTH, MAX_TOLERATED_DELTA_DEPTH,

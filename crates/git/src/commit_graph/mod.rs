@@ -4,8 +4,10 @@
 //! of objects, and thus the place for a stored graph.
 
 mod ancestry;
+mod log;
 mod marking;
 
+pub use log::{LogPage, LogPosition, LogQuery};
 use refquorum_types::ObjectId;
 use smallvec::SmallVec;
 

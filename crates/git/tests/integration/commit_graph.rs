@@ -180,3 +180,66 @@ fn walks_from_the_commits_of_a_pack_that_is_not_stored() {
     let overlay = IndexedPackOverlay::new(server.get_reader(), &pack).unwrap();
     assert_eq!(CommitGraph::new(overlay.get_reader()).list_range(&main[9], &[main[2]]).unwrap(), main[3..]);
 }
+
+/// Returns the commits of all pages, and the largest number of commits that one page has read.
+fn list_log_pages(
+    repository: &Repository,
+    tip: ObjectId,
+    excluded: Option<ObjectId>,
+    max_commit_count: usize,
+) -> (Vec<ObjectId>, usize) {
+    let query = LogQuery { excluded, path: None, max_commit_count, max_visit_count: 1000, max_size: 1 << 20 };
+    let (mut next_position, mut oids, mut max_lookup_count) =
+        (Some(LogPosition::from_tip(tip)), Vec::new(), 0);
+    while let Some(position) = next_position {
+        repository.cache.remove_repository(CacheKey(1));
+        repository.take_lookup_count();
+        let page = CommitGraph::new(repository.get_reader()).list_log_page(&query, &position).unwrap();
+        max_lookup_count = max_lookup_count.max(repository.take_lookup_count());
+        oids.extend(page.commits.iter().map(|(oid, _)| oid));
+        next_position = page.next_position;
+    }
+    (oids, max_lookup_count)
+}
+
+#[test]
+fn pages_of_a_log_have_the_order_of_git_with_any_commit_times() {
+    for seed in 10..20 {
+        let (repository, mut random) = (Repository::new(SHA1), StdRng::seed_from_u64(seed));
+        let (commits, git) =
+            (insert_random_history(&repository, &mut random, seed), GitDirectory::init_repository(SHA1));
+        git.pipe_git("index-pack --stdin", &repository.generate_pack(&commits, &[]));
+        for (index, limit) in [(299, 1), (298, 7), (297, 40), (296, 1000)] {
+            let (tip, excluded) = (commits[index], commits[random.random_range(0..index)]);
+            let mut expected: Vec<ObjectId> =
+                git.run_git(&format!("rev-list {tip}")).lines().map(|line| line.parse().unwrap()).collect();
+            assert_eq!(
+                list_log_pages(&repository, tip, None, limit).0,
+                expected,
+                "seed={seed}, limit={limit}"
+            );
+            let excluded_set = list_oids(&git, &format!("rev-list {excluded}"));
+            expected.retain(|oid| !excluded_set.contains(oid));
+            assert_eq!(
+                list_log_pages(&repository, tip, Some(excluded), limit).0,
+                expected,
+                "seed={seed}, limit={limit}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_page_of_a_log_does_not_read_the_earlier_pages() {
+    let repository = Repository::new(SHA1);
+    let main = insert_linear_history(&repository, 500);
+    let old_branch = insert_commit(&repository, &[main[0]], 1001, "old");
+    let merge = insert_commit(&repository, &[main[499], old_branch], 2000, "merge");
+    let equal_time_tip =
+        (0..501).fold(main[0], |parent, _| insert_commit(&repository, &[parent], 1000, "equal"));
+    for tip in [merge, equal_time_tip] {
+        let (oids, max_lookup_count) = list_log_pages(&repository, tip, None, 50);
+        assert_eq!(oids.len(), 502);
+        assert!(max_lookup_count <= 52, "max_lookup_count={max_lookup_count}");
+    }
+}

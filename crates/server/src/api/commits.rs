@@ -8,20 +8,20 @@ use bytes::Bytes;
 use http::{Method, Request, StatusCode};
 use http_body_util::BodyExt;
 use refquorum_cluster::{
-    Error as ClusterError, Forwarded, RefError, RefUpdate, Repository, RequestDigest, Selector,
+    Error as ClusterError, Forwarded, Pin, RefError, RefUpdate, Repository, RequestDigest, Selector,
 };
 use refquorum_git::object::{FileMode, Signature};
 use refquorum_git::trailers::add_trailer;
 use refquorum_git::{BuiltCommit, CommitRequest, FileChange, PackData, ShortagePolicy, build_commit};
 use refquorum_transport::body::create_full_body;
-use refquorum_types::{NodeId, ObjectId, RefName};
+use refquorum_types::{NodeId, ObjectFormat, ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::contents::pin_object;
 use super::json_object::JsonObject;
 use super::refs::{apply_transaction, apply_transaction_once};
-use super::{parse_oid_field, parse_ref_name};
+use super::revisions::{pin_all_objects, pin_object};
+use super::{parse_oid_field, parse_ref_name, quote_input};
 use crate::call::Call;
 use crate::error::{Error, Result};
 use crate::idempotency::check_key;
@@ -59,18 +59,22 @@ struct Identity {
     email: String,
 }
 
-/// Has exactly one of `content`, `content_base64` and `delete`.
+/// Has exactly one of `content`, `content_base64`, `oid` and `delete`.
 #[derive(Deserialize, Serialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Change {
     path: String,
     content: Option<String>,
     content_base64: Option<String>,
+    /// A blob that the repository stores, or with the mode `160000` the commit of a submodule.
+    // An absent field must not change the digest of a request.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    oid: Option<String>,
     /// Deletes a file or a directory, which must exist. Deletions apply before writes.
     #[serde(default)]
     delete: bool,
-    /// `100644`, `100755` or `120000`. The default is `100755` if the file was executable, else `100644`.
-    /// A deletion ignores the mode, which may then also be `040000` or `160000`.
+    /// `100644`, `100755`, `120000`, or with `oid` also `160000`. The default is `100755` if the file was executable,
+    /// else `100644`. A deletion ignores the mode, which may then also be `040000` or `160000`.
     mode: Option<String>,
 }
 
@@ -87,7 +91,13 @@ impl Identity {
 }
 
 impl Change {
-    fn into_file_change(self) -> Result<FileChange> {
+    fn parse_oid(&self, format: ObjectFormat) -> Result<Option<ObjectId>> {
+        let Some(oid) = &self.oid else { return Ok(None) };
+        parse_oid_field(format, &format!("change of {:?}: oid", self.path), Some(oid))
+    }
+
+    fn into_file_change(self, format: ObjectFormat) -> Result<FileChange> {
+        let oid = self.parse_oid(format)?;
         let reject_change =
             |reason: &str| Error::from_invalid(format_args!("change of {:?}: {reason}", self.path));
         let path = self.path.as_bytes().to_vec();
@@ -97,34 +107,51 @@ impl Change {
             Some("120000") => Some(FileMode::SYMLINK),
             // A tree object has the mode of a directory without its leading zero.
             Some("040000" | "40000" | "160000") if self.delete => None,
-            Some(_) => {
-                return Err(reject_change(
-                    "expected mode 100644, 100755 or 120000, or with delete=true also 040000 or 160000",
-                ));
+            Some("160000") if oid.is_some() => Some(FileMode::GITLINK),
+            Some(mode) => {
+                return Err(reject_change(&format!(
+                    "mode={}, expected mode 100644, 100755 or 120000, with oid also 160000, \
+                     or with delete=true also 040000 or 160000",
+                    quote_input(mode.as_bytes())
+                )));
             }
             None => None,
         };
-        let content = match (self.content, self.content_base64, self.delete) {
-            (None, None, true) => return Ok(FileChange::Delete { path }),
-            (Some(text), None, false) => text.into_bytes(),
-            (None, Some(text), false) => STANDARD
+        let content = match (self.content, self.content_base64, oid, self.delete) {
+            (None, None, None, true) => return Ok(FileChange::Delete { path }),
+            (None, None, Some(oid), false) => return Ok(FileChange::Link { path, mode, oid }),
+            (Some(text), None, None, false) => text.into_bytes(),
+            (None, Some(text), None, false) => STANDARD
                 .decode(text.replace(['\r', '\n'], ""))
                 .map_err(|error| reject_change(&format!("invalid content_base64: {error}")))?,
-            _ => return Err(reject_change("expected exactly one of content, content_base64 and delete")),
+            _ => {
+                return Err(reject_change("expected exactly one of content, content_base64, oid and delete"));
+            }
         };
         Ok(FileChange::Write { path, mode, content: content.into() })
     }
 }
 
 impl CreateCommitRequest {
-    fn into_commit_request(self, parent: Option<ObjectId>) -> Result<CommitRequest> {
+    /// Returns the path and the oid of each change that reuses a stored blob.
+    fn list_stored_blobs(&self, format: ObjectFormat) -> Result<Vec<(&str, ObjectId)>> {
+        let mut blobs = Vec::new();
+        for JsonObject(change) in
+            self.changes.iter().filter(|change| change.0.mode.as_deref() != Some("160000"))
+        {
+            blobs.extend(change.parse_oid(format)?.map(|oid| (change.path.as_str(), oid)));
+        }
+        Ok(blobs)
+    }
+
+    fn into_commit_request(self, format: ObjectFormat, parent: Option<ObjectId>) -> Result<CommitRequest> {
         let mut message = format!("{}\n", self.message.trim_end());
         if let Some(key) = &self.idempotency_key {
             check_key("idempotency_key", key.as_bytes())?;
             add_trailer(&mut message, &format!("Idempotency-Key: {key}"));
         }
         let unix_seconds = (get_unix_milliseconds(std::time::SystemTime::now()) / 1000).cast_signed();
-        let changes = self.changes.into_iter().map(|change| change.0.into_file_change());
+        let changes = self.changes.into_iter().map(|change| change.0.into_file_change(format));
         Ok(CommitRequest {
             parent,
             changes: changes.collect::<Result<_>>()?,
@@ -185,24 +212,20 @@ async fn apply_request(
     let old_oid = parse_field("old_oid", &request.old_oid)?;
     let parent = parse_field("parent_oid", &request.parent_oid)?.or(old_oid);
     repository.check_current()?;
-    let _pin = match parent {
-        Some(oid) => match pin_object(repository, oid).await? {
-            Some(pin) => Some(pin),
-            None => {
-                let error = explain_missing_parent(repository, name, old_oid, oid).await?;
-                let Some(digest) = digest else { return Err(error) };
-                let receipt = repository.find_any_receipt(name, digest).await?.ok_or(error)?;
-                return call.confirm_expiry().await.map(|()| (StatusCode::OK, receipt.oid, receipt.tree));
-            }
-        },
-        None => None,
+    let _pins = match pin_inputs(repository, name, &request, old_oid, parent).await? {
+        Ok(pins) => pins,
+        Err(error) => {
+            let Some(digest) = digest else { return Err(error) };
+            let receipt = repository.find_any_receipt(name, digest).await?.ok_or(error)?;
+            return call.confirm_expiry().await.map(|()| (StatusCode::OK, receipt.oid, receipt.tree));
+        }
     };
 
     let task_repository = repository.clone();
     let reservation = call.server.budgets.request_memory.create_reservation(ShortagePolicy::WaitOrFail);
     let build_pack = move || {
         let reader = task_repository.get_reader().with_reservation(&reservation);
-        Ok(build_commit(&reader, &request.into_commit_request(parent)?)?)
+        Ok(build_commit(&reader, &request.into_commit_request(reader.get_object_format(), parent)?)?)
     };
     let commit @ BuiltCommit { oid, tree, .. } =
         call.server.blocking_tasks.run_commit_task(repository.get_id(), build_pack).await?;
@@ -215,6 +238,39 @@ async fn apply_request(
         None => (StatusCode::CREATED, oid, tree),
         Some(receipt) => (StatusCode::OK, receipt.oid, receipt.tree),
     })
+}
+
+/// Pins the parent and the reused blobs, or returns the rejection for a missing one.
+async fn pin_inputs(
+    repository: &Repository,
+    name: &RefName,
+    request: &CreateCommitRequest,
+    old_oid: Option<ObjectId>,
+    parent: Option<ObjectId>,
+) -> Result<Result<Vec<Pin>>> {
+    let (blobs, mut pins) = (request.list_stored_blobs(repository.get_object_format())?, Vec::new());
+    if let Some(oid) = parent {
+        match pin_object(repository, oid).await? {
+            Some(pin) => pins.push(pin),
+            None => return explain_missing_parent(repository, name, old_oid, oid).await.map(Err),
+        }
+    }
+    let oids: Vec<_> = blobs.iter().map(|(_, oid)| *oid).collect();
+    if !oids.is_empty()
+        && let Some(pin) = pin_all_objects(repository, &oids).await?
+    {
+        pins.push(pin);
+        return Ok(Ok(pins));
+    }
+    // Separate pins identify the missing blob.
+    for (path, oid) in blobs {
+        let Some(pin) = pin_object(repository, oid).await? else {
+            let message = format!("change of {}: oid={oid} is not stored", quote_input(path.as_bytes()));
+            return Ok(Err(Error::new(StatusCode::UNPROCESSABLE_ENTITY, "missing_object", message)));
+        };
+        pins.push(pin);
+    }
+    Ok(Ok(pins))
 }
 
 /// Returns the rejection of a request whose parent is missing. A stale `old_oid` comes first, as for any update.

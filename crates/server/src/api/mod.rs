@@ -3,21 +3,35 @@
 //! A new route needs a variant in `route/mod.rs`, an arm in `route/spec.rs` and in `dispatch.rs`, and an entry in
 //! `openapi.rs`.
 
+pub(crate) mod archive;
 pub(crate) mod audit;
 pub(crate) mod cluster;
 pub(crate) mod commits;
+pub(crate) mod comparison;
 pub(crate) mod contents;
+mod cursor;
 pub(crate) mod divergences;
+pub(crate) mod files;
 mod json_object;
+pub(crate) mod log;
 pub(crate) mod openapi;
+pub(crate) mod ref_lookups;
 pub(crate) mod refs;
 pub(crate) mod repositories;
+mod revisions;
 pub(crate) mod tokens;
+pub(crate) mod trees;
 
 use refquorum_git::object::parse_oid;
 use refquorum_types::{ObjectFormat, ObjectId, RefName};
 
 use crate::error::{Error, Result};
+use crate::token::redact_tokens;
+
+/// Quotes and truncates a value of the request for an error message.
+fn quote_input(value: &[u8]) -> String {
+    format!("{:?}", format!("{:.200}", redact_tokens(&String::from_utf8_lossy(value))))
+}
 
 fn parse_ref_name(name: &str) -> Result<RefName> {
     RefName::parse_bytes(name.as_bytes()).map_err(Error::from_invalid)

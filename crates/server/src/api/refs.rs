@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use http::StatusCode;
 use refquorum_cluster::{Receipt, RefError, RefUpdate, Repository, RequestDigest, Selector};
-use refquorum_git::{BuiltCommit, PackData};
+use refquorum_git::{BuiltCommit, PackData, Reservation};
 use refquorum_types::{ObjectId, RefName, RefTarget};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -16,8 +16,11 @@ use crate::error::{Error, Result};
 use crate::listing::{LineFormat, ListingWriter, encode_json_ref};
 use crate::read_batch::ReadBatch;
 use crate::response::{JSON_TYPE, Response, build_json_response, build_ok_response};
+use crate::route::find_parameter;
 
 pub(crate) const MAX_WAIT_SECONDS: u64 = 300;
+const DEFAULT_REF_COUNT: usize = 1000;
+const MAX_REF_COUNT: usize = 10_000;
 const DEFAULT_HISTORY_LENGTH: usize = 50;
 const MAX_HISTORY_LENGTH: usize = 250;
 
@@ -27,15 +30,19 @@ const MAX_HISTORY_LENGTH: usize = 250;
 struct Ref {
     name: String,
     oid: String,
+    /// The final target of an annotated tag. Absent for any other object.
+    peeled_oid: Option<String>,
 }
 
 #[derive(ToSchema)]
 #[expect(dead_code, reason = "only the schema is used")]
 struct RefList {
     refs: Vec<Ref>,
+    /// Present with `limit` or `start_after`: the `start_after` of the next page, or null after the last ref.
+    next_start_after: Option<String>,
 }
 
-pub(super) fn build_missing_ref_error(name: &RefName) -> Error {
+fn build_missing_ref_error(name: &RefName) -> Error {
     Error::from_not_found("ref_not_found", format_args!("ref {name} not found"))
 }
 
@@ -98,19 +105,48 @@ async fn wait_for_ref(
     Ok(repository.wait_for_change(name, known_oid, Duration::ZERO).await?)
 }
 
-/// List refs in byte order, as one atomic view.
+/// List refs in byte order. Each response is one atomic view.
 #[utoipa::path(get, path = "/repos/{owner}/{name}/refs", params(
     ("prefix" = Option<String>, Query, description = "A byte prefix of the full names"),
+    ("start_after" = Option<String>, Query, description = "Only the names after this one, which need not exist"),
+    ("limit" = Option<u32>, Query, description = "1 to 10,000. The default is 1,000 with `start_after`, and otherwise all refs"),
 ), responses((status = 200, description = "The refs", body = RefList)))]
 pub(crate) async fn list_refs(call: &Call<'_>, repository: &Repository) -> Result<Response> {
     let prefix = call.parse_parameter::<String>("prefix")?.unwrap_or_default();
     let prefix = if "refs/".starts_with(&prefix) { "refs/" } else { &prefix };
+    if ["limit", "start_after"].iter().any(|name| find_parameter(call.head.uri.query(), name).is_some()) {
+        return list_ref_page(call, repository, prefix.into()).await;
+    }
     let snapshot = &repository.read_refs([Selector::Prefix(prefix.into())]).await?;
     let mut writer = ListingWriter::new(call, repository, snapshot, LineFormat::Json);
     writer.buffer.extend_from_slice(b"{\"refs\":[");
     writer.append_refs(prefix, encode_json_ref).await?;
     writer.buffer.extend_from_slice(b"]}");
     Ok(writer.finish_response(JSON_TYPE))
+}
+
+async fn list_ref_page(call: &Call<'_>, repository: &Repository, prefix: String) -> Result<Response> {
+    let limit = call.parse_limit(DEFAULT_REF_COUNT, MAX_REF_COUNT)?;
+    let start_after = call.parse_parameter::<String>("start_after")?.unwrap_or_default();
+    let snapshot = repository.read_refs([Selector::Prefix(prefix.as_str().into())]).await?;
+    let encode_page = move |reservation: &Reservation| {
+        let refs = snapshot.iterate_from(start_after.as_str().max(&prefix));
+        let mut refs = refs
+            .skip_while(|(name, _)| name.as_str() == start_after)
+            .take_while(|(name, _)| name.as_str().starts_with(&prefix));
+        let (mut output, mut last_name) = (b"{\"refs\":[".to_vec(), None);
+        for (name, target) in refs.by_ref().take(limit) {
+            let old_capacity = output.capacity();
+            output.extend(last_name.replace(name.as_str()).map(|_| b','));
+            encode_json_ref(&mut output, name.as_str(), &target);
+            reservation.charge_bytes(output.capacity() - old_capacity)?;
+        }
+        let next_start_after = serde_json::Value::from(refs.next().and(last_name));
+        output.extend(format!("],\"next_start_after\":{next_start_after}}}").bytes());
+        Ok(output)
+    };
+    let content = call.server.blocking_tasks.run_read_task(repository.get_id(), encode_page).await?;
+    Ok(build_ok_response(JSON_TYPE, call.server.budgets.request_memory.reserve_response(content.into())?))
 }
 
 #[derive(Deserialize, ToSchema)]

@@ -4,6 +4,7 @@ mod fixture;
 mod long_poll;
 mod reads;
 mod repositories;
+mod reviews;
 mod writes;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -25,7 +26,11 @@ use crate::worker::{Worker, WorkerGroup};
 #[derive(clap::Args, Debug)]
 pub struct ApiOptions {
     /// The parts of the scenario to run
-    #[arg(long, value_delimiter = ',', default_value = "reads,writes,repositories,long-poll,ref-counts")]
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "reads,reviews,writes,repositories,long-poll,ref-counts"
+    )]
     parts: Vec<Part>,
     /// Length of each phase
     #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
@@ -53,6 +58,7 @@ pub struct ApiOptions {
 #[derive(clap::ValueEnum, Clone, Copy, Debug)]
 enum Part {
     Reads,
+    Reviews,
     Writes,
     Repositories,
     LongPoll,
@@ -95,6 +101,7 @@ pub fn run_scenario(run: &Run, options: &ApiOptions) -> Result<()> {
         };
         match part {
             Part::Reads => scenario.measure_reads(),
+            Part::Reviews => scenario.measure_reviews(),
             Part::Writes => scenario.measure_writes(),
             Part::Repositories => scenario.measure_repositories(),
             Part::LongPoll => scenario.measure_long_polls(),

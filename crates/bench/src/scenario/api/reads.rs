@@ -93,7 +93,7 @@ impl Scenario<'_> {
     }
 
     /// Times GET requests of `route`, which is relative to the repository.
-    fn measure_route(
+    pub(super) fn measure_route(
         &self,
         name: &str,
         operation: Operation,

@@ -1,0 +1,158 @@
+//! Encodes an archive as tar, with the modes, owners and times of `git archive`.
+
+use std::cell::Cell;
+use std::ffi::OsStr;
+use std::io::{self, BufWriter, Write};
+use std::os::unix::ffi::OsStrExt;
+
+use flate2::Compression;
+use flate2::write::GzEncoder;
+use refquorum_types::ObjectId;
+use tar::{Builder, EntryType, Header};
+
+use super::conversion::Conversion;
+use super::placeholders::Placeholders;
+use super::{Archive, ArchiveEntry, ArchiveFormat};
+use crate::memory::PeakSize;
+use crate::object::FileMode;
+use crate::zlib::CHUNK_SIZE;
+use crate::{ObjectKind, ObjectReader, Result};
+
+const BLOCK_SIZE: u64 = 512;
+const MAX_INLINE_LINK_LENGTH: usize = 100;
+/// Git's `core.bigFileThreshold`, above which it does not convert a file either.
+const MAX_CONVERTED_FILE_SIZE: u64 = 512 << 20;
+/// The memory of the state and the buffers of the gzip encoder.
+const ENCODER_SIZE: usize = 512 << 10;
+
+pub(super) fn write_archive(
+    archive: &Archive,
+    reader: ObjectReader<'_>,
+    format: ArchiveFormat,
+    output: &mut dyn Write,
+) -> Result<()> {
+    let is_aborted = &Cell::new(false);
+    let write_tar = |output: &mut dyn Write| {
+        let (builder, peak_size) = (Builder::new(output), PeakSize::default());
+        let mut writer = TarWriter { reader, builder, unix_seconds: 0, placeholders: None, peak_size };
+        writer.write_entries(archive).inspect_err(|_| is_aborted.set(true))
+    };
+    let mut output = AbortableWriter { output, is_aborted };
+    if format == ArchiveFormat::Tar {
+        return write_tar(&mut output);
+    }
+    reader.charge_bytes(ENCODER_SIZE)?;
+    let mut encoder = BufWriter::with_capacity(CHUNK_SIZE, GzEncoder::new(output, Compression::default()));
+    write_tar(&mut encoder)?;
+    Ok(encoder.into_inner().map_err(io::Error::from)?.try_finish()?)
+}
+
+/// Rejects the trailers that the encoders write when they are dropped after a failure.
+struct AbortableWriter<'a> {
+    output: &'a mut dyn Write,
+    is_aborted: &'a Cell<bool>,
+}
+
+impl Write for AbortableWriter<'_> {
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        if self.is_aborted.get() { Err(io::ErrorKind::BrokenPipe.into()) } else { self.output.write(data) }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.output.flush()
+    }
+}
+
+struct TarWriter<'a, W: Write> {
+    reader: ObjectReader<'a>,
+    builder: Builder<W>,
+    unix_seconds: u64,
+    placeholders: Option<Placeholders>,
+    peak_size: PeakSize,
+}
+
+impl<W: Write> TarWriter<'_, W> {
+    fn write_entries(&mut self, archive: &Archive) -> Result<()> {
+        archive.commit.iter().try_for_each(|oid| self.write_commit(oid))?;
+        archive.visit_entries(self.reader, &mut |entry| self.write_entry(&entry))?;
+        Ok(self.builder.finish()?)
+    }
+
+    /// Writes the comment that `git get-tar-commit-id` reads.
+    fn write_commit(&mut self, oid: &ObjectId) -> Result<()> {
+        (self.unix_seconds, self.placeholders) = self.reader.load_commit(oid, |commit| {
+            (commit.get_commit_time().unsigned_abs(), Some(Placeholders::from_commit(oid, &commit)))
+        })?;
+        let field = format!(" comment={oid}\n");
+        // The length of a record includes its own two digits.
+        let record = format!("{}{field}", field.len() + 2);
+        let mut header = self.build_header(EntryType::XGlobalHeader, 0o666, record.len() as u64)?;
+        Ok(self.builder.append_data(&mut header, "pax_global_header", record.as_bytes())?)
+    }
+
+    fn write_entry(&mut self, entry: &ArchiveEntry<'_>) -> Result<()> {
+        match entry.version.mode {
+            FileMode::FILE => self.write_file(entry, 0o664),
+            FileMode::EXECUTABLE => self.write_file(entry, 0o775),
+            FileMode::SYMLINK => self.write_link(entry),
+            // A submodule is an empty directory.
+            _ => self.write_header(
+                self.build_header(EntryType::Directory, 0o775, 0)?,
+                &[entry.path, b"/"].concat(),
+            ),
+        }
+    }
+
+    fn write_file(&mut self, entry: &ArchiveEntry<'_>, mode: u32) -> Result<()> {
+        let stored = self.reader.get_entry(&entry.version.oid)?;
+        let mut size = stored.header.size;
+        if entry.conversion == Conversion::default() || size > MAX_CONVERTED_FILE_SIZE {
+            self.write_header(self.build_header(EntryType::Regular, mode, size)?, entry.path)?;
+            self.reader.stream_entry(&stored, self.builder.get_mut())?;
+        } else {
+            let charge_length = |length| self.reader.charge_bytes(self.peak_size.record_size(3 * length));
+            charge_length(size as usize)?;
+            let content = self.reader.resolve_entry(&stored)?.object.data.into();
+            let content = entry.conversion.convert_content(
+                &stored.oid,
+                content,
+                self.placeholders.as_ref(),
+                &charge_length,
+            )?;
+            size = content.len() as u64;
+            self.write_header(self.build_header(EntryType::Regular, mode, size)?, entry.path)?;
+            self.builder.get_mut().write_all(&content)?;
+        }
+        let padding = &[0; BLOCK_SIZE as usize][..(size.next_multiple_of(BLOCK_SIZE) - size) as usize];
+        Ok(self.builder.get_mut().write_all(padding)?)
+    }
+
+    fn write_link(&mut self, entry: &ArchiveEntry<'_>) -> Result<()> {
+        let content = self.reader.load_data(&entry.version.oid, ObjectKind::Blob)?;
+        let target = &content[..memchr::memchr(0, &content).unwrap_or(content.len())];
+        if target.len() > MAX_INLINE_LINK_LENGTH {
+            self.builder.append_pax_extensions([("linkpath", target)])?;
+        }
+        let mut header = self.build_header(EntryType::Symlink, 0o777, 0)?;
+        header.set_link_name_literal(&target[..target.len().min(MAX_INLINE_LINK_LENGTH)])?;
+        self.write_header(header, entry.path)
+    }
+
+    fn build_header(&self, entry_type: EntryType, mode: u32, size: u64) -> Result<Header> {
+        let mut header = Header::new_ustar();
+        header.set_entry_type(entry_type);
+        header.set_mode(mode);
+        header.set_size(size);
+        header.set_mtime(self.unix_seconds);
+        header.set_uid(0);
+        header.set_gid(0);
+        header.set_username("root")?;
+        header.set_groupname("root")?;
+        Ok(header)
+    }
+
+    /// The caller writes the content and its padding.
+    fn write_header(&mut self, mut header: Header, path: &[u8]) -> Result<()> {
+        Ok(self.builder.append_data(&mut header, OsStr::from_bytes(path), io::empty())?)
+    }
+}

@@ -1,0 +1,10 @@
+//! Compares trees path by path and files line by line, and detects renames.
+
+mod patch;
+mod renames;
+mod similarity;
+mod trees;
+
+pub use patch::{PatchBuilder, PatchOmission};
+pub use renames::Renames;
+pub use trees::{FileVersion, PathChange, TreeComparison, TreePosition};

@@ -1,0 +1,124 @@
+//! Unified diffs with the defaults of `git diff`.
+
+use bytes::Bytes;
+use gix_imara_diff::{Algorithm, Diff, Hunk, InternedInput, Token};
+
+use super::PathChange;
+use crate::chunk_lengths::is_binary;
+use crate::error::check_kind;
+use crate::memory::PeakSize;
+use crate::{ObjectKind, ObjectReader, Result};
+
+/// Lines before and after each change.
+const CONTEXT_LENGTH: u32 = 3;
+const MAX_HEADING_LENGTH: usize = 80;
+const MAX_COMPARED_FILE_SIZE: u64 = 1 << 20;
+/// The memory of the tables of a comparison.
+const BYTES_PER_LINE: usize = 96;
+
+/// Why a change has no patch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PatchOmission {
+    Submodule,
+    TooLarge,
+    Binary,
+}
+
+pub struct PatchBuilder<'a> {
+    reader: ObjectReader<'a>,
+    compared_size: usize,
+    peak_size: PeakSize,
+}
+
+impl<'a> PatchBuilder<'a> {
+    pub fn new(reader: ObjectReader<'a>) -> Self {
+        Self { reader, compared_size: 0, peak_size: PeakSize::default() }
+    }
+
+    /// Returns the total size of the files that it has read.
+    pub fn get_compared_size(&self) -> usize {
+        self.compared_size
+    }
+
+    /// Returns the hunks for a file, without the headers that name it.
+    pub fn build_patch(&mut self, change: &PathChange) -> Result<Result<Vec<u8>, PatchOmission>> {
+        if change.old.map(|version| version.oid) == change.new.map(|version| version.oid) {
+            return Ok(Ok(Vec::new()));
+        }
+        let mut contents = [Bytes::new(), Bytes::new()];
+        for (content, version) in contents.iter_mut().zip([change.old, change.new]) {
+            let Some(version) = version else { continue };
+            if version.mode.get_link_kind().is_none() {
+                return Ok(Err(PatchOmission::Submodule));
+            }
+            let entry = self.reader.get_entry(&version.oid)?;
+            check_kind(&version.oid, ObjectKind::Blob, entry.header.kind)?;
+            if entry.header.size > MAX_COMPARED_FILE_SIZE {
+                return Ok(Err(PatchOmission::TooLarge));
+            }
+            *content = self.reader.resolve_entry(&entry)?.object.data;
+            self.compared_size += content.len();
+            if is_binary(content) {
+                return Ok(Err(PatchOmission::Binary));
+            }
+        }
+        let estimate_memory = |content: &Bytes| {
+            3 * content.len() + BYTES_PER_LINE * memchr::memchr_iter(b'\n', content).count()
+        };
+        self.reader.charge_bytes(self.peak_size.record_size(contents.iter().map(estimate_memory).sum()))?;
+        Ok(Ok(format_hunks(&contents[0], &contents[1])))
+    }
+}
+
+fn format_hunks(old: &[u8], new: &[u8]) -> Vec<u8> {
+    let input = InternedInput::new(old, new);
+    let mut diff = Diff::compute(Algorithm::Myers, &input);
+    diff.postprocess_lines(&input);
+    let append_lines = |patch: &mut Vec<u8>, marker: u8, tokens: &[Token], start: u32, end: u32| {
+        for line in tokens[start as usize..end as usize].iter().map(|token| input.interner[*token]) {
+            patch.push(marker);
+            patch.extend_from_slice(line);
+            if !line.ends_with(b"\n") {
+                patch.extend_from_slice(b"\n\\ No newline at end of file\n");
+            }
+        }
+    };
+    let (changes, mut patch) = (Vec::from_iter(diff.hunks()), Vec::new());
+    let (mut heading, mut previous_start) = (None, 0);
+    for hunk in changes.chunk_by(|left, right| right.before.start - left.before.end <= 2 * CONTEXT_LENGTH) {
+        let (first, last) = (&hunk[0], &hunk[hunk.len() - 1]);
+        let leading_count = CONTEXT_LENGTH.min(first.before.start);
+        let trailing_count = CONTEXT_LENGTH.min(input.before.len() as u32 - last.before.end);
+        let (mut position, end) = (first.before.start - leading_count, last.before.end + trailing_count);
+        let new_range = format_range(first.after.start - leading_count, last.after.end + trailing_count);
+        patch.extend(format!("@@ -{} +{new_range} @@", format_range(position, end)).bytes());
+        let preceding =
+            &input.before[std::mem::replace(&mut previous_start, position as usize)..position as usize];
+        heading =
+            preceding.iter().rev().find_map(|token| extract_heading(input.interner[*token])).or(heading);
+        patch.extend(heading.into_iter().flat_map(|heading| b" ".iter().chain(heading)).chain(b"\n"));
+        for Hunk { before, after } in hunk {
+            append_lines(&mut patch, b' ', &input.before, position, before.start);
+            append_lines(&mut patch, b'-', &input.before, before.start, before.end);
+            append_lines(&mut patch, b'+', &input.after, after.start, after.end);
+            position = before.end;
+        }
+        append_lines(&mut patch, b' ', &input.before, position, end);
+    }
+    patch
+}
+
+fn format_range(start: u32, end: u32) -> String {
+    match end - start {
+        0 => format!("{start},0"),
+        1 => format!("{end}"),
+        length => format!("{},{length}", start + 1),
+    }
+}
+
+/// Returns the text for the headers of the following hunks, if `line` starts like an identifier.
+fn extract_heading(line: &[u8]) -> Option<&[u8]> {
+    line.first().filter(|byte| byte.is_ascii_alphabetic() || b"_$".contains(byte))?;
+    let heading = line[..line.len().min(MAX_HEADING_LENGTH)].trim_ascii_end();
+    heading.utf8_chunks().next().map(|chunk| chunk.valid().as_bytes())
+}
