@@ -97,11 +97,14 @@ impl<'a> ObjectReader<'a> {
 
     /// Writes the content of an object of any size in bounded memory.
     pub fn stream_object(&self, oid: &ObjectId, output: &mut dyn Write) -> Result<()> {
-        let entry = self.get_entry(oid)?;
+        self.stream_entry(&self.get_entry(oid)?, output)
+    }
+
+    pub(crate) fn stream_entry(&self, entry: &StoredEntry, output: &mut dyn Write) -> Result<()> {
         if entry.header.delta.is_some() || entry.header.size <= MAX_CACHED_BLOB_SIZE as u64 {
-            return Ok(output.write_all(&self.resolve_entry(&entry)?.object.data)?);
+            return Ok(output.write_all(&self.resolve_entry(entry)?.object.data)?);
         }
-        self.stream_whole_entry(&entry, |chunk| Ok(output.write_all(chunk)?))
+        self.stream_whole_entry(entry, |chunk| Ok(output.write_all(chunk)?))
     }
 
     /// Returns the kind of `oid` and the value for a ref that points to it.
@@ -129,6 +132,14 @@ impl<'a> ObjectReader<'a> {
             ObjectKind::Commit => oid = self.load_commit(&oid, |commit| commit.tree)?,
             _ => check_kind(&oid, ObjectKind::Tree, kind)?,
         }
+        self.find_tree_path(oid, path)
+    }
+
+    pub(crate) fn find_tree_path(
+        &self,
+        mut oid: ObjectId,
+        path: &[u8],
+    ) -> Result<Option<(FileMode, ObjectId)>> {
         let mut mode = FileMode::TREE;
         for name in path.split(|byte| *byte == b'/').filter(|name| !name.is_empty()) {
             if !mode.is_tree() {

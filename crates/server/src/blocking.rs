@@ -65,13 +65,14 @@ impl BlockingTasks {
         self.cluster.context.run_blocking(move || (task(), permits).0).await
     }
 
-    /// Like [`Self::run_task`], for a task that no write depends on.
+    /// Like [`Self::run_task`], for a task that no write depends on. Dropping the future cancels the task.
     pub async fn run_read_task<T: Send + 'static>(
         &self,
         repository: &RepositoryId,
         task: impl FnOnce(&Reservation) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let reservation = self.admit_read(&self.read_quotas.get_quotas(repository)).await?;
+        let mut reservation = self.admit_read(&self.read_quotas.get_quotas(repository)).await?;
+        let _guard = reservation.create_cancellation_guard();
         self.cluster.context.run_blocking(move || task(&reservation)).await
     }
 

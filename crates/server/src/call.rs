@@ -137,9 +137,13 @@ impl Call<'_> {
     }
 
     pub fn parse_parameter<T: FromStr<Err: Display>>(&self, name: &str) -> Result<Option<T>> {
-        let reject_value =
-            |reason: &dyn Display| Error::from_invalid(format_args!("query parameter {name}: {reason}"));
         let parse_value = |value| {
+            let reject_value = |reason: &dyn Display| {
+                Error::from_invalid(format_args!(
+                    "query parameter {name}={:.100}: {reason}",
+                    redact_tokens(value)
+                ))
+            };
             let text = percent_decode_str(value).decode_utf8().map_err(|error| reject_value(&error))?;
             text.parse().map_err(|error| reject_value(&error))
         };

@@ -12,7 +12,10 @@ use refquorum_git::upload_pack::ProtocolVersion;
 use refquorum_transport::Body;
 use refquorum_types::RepositoryName;
 
-use crate::api::{audit, cluster, commits, contents, divergences, openapi, refs, repositories, tokens};
+use crate::api::{
+    archive, audit, cluster, commits, comparison, contents, divergences, files, log, openapi, ref_lookups,
+    refs, repositories, tokens, trees,
+};
 use crate::body::RequestBody;
 use crate::call::{
     Call, MAX_ATTEMPT_COUNT, Origin, REQUEST_ID_HEADER, RequestId, confirm_answer, get_protocol_version,
@@ -155,6 +158,9 @@ async fn serve_route(
         (origin, route)
         && find_parameter(head.uri.query(), "wait_seconds").is_some()
     {
+        connection.begin_long_poll();
+    }
+    if let (Origin::Client(connection), true) = (origin, route.is_traversal()) {
         connection.begin_long_poll();
     }
     match serve_call(&call, route, name).await {
@@ -343,13 +349,21 @@ async fn serve_repository_route(
         }
         RepositoryRoute::ListReplicas => Box::pin(repositories::list_replicas(repository)).await,
         RepositoryRoute::ListRefs => Box::pin(refs::list_refs(call, repository)).await,
+        RepositoryRoute::LookUpRefs => Box::pin(ref_lookups::look_up_refs(call, repository)).await,
         RepositoryRoute::UpdateRefs => Box::pin(refs::update_refs(call, repository)).await,
         RepositoryRoute::ListHistory { name } => Box::pin(refs::list_history(call, repository, name)).await,
         RepositoryRoute::ReadCommit { revision } => {
             Box::pin(contents::read_commit(call, repository, revision)).await
         }
-        RepositoryRoute::ReadTree { path } => Box::pin(contents::read_tree(call, repository, path)).await,
-        RepositoryRoute::ReadFile { path } => Box::pin(contents::read_file(call, repository, path)).await,
+        RepositoryRoute::ReadTree { path } => Box::pin(trees::read_tree(call, repository, path)).await,
+        RepositoryRoute::ReadBlob { oid } => Box::pin(files::read_blob(call, repository, oid)).await,
+        RepositoryRoute::ReadArchive => Box::pin(archive::read_archive(call, repository)).await,
+        RepositoryRoute::ListCommits { revision } => {
+            Box::pin(log::list_commits(call, repository, revision)).await
+        }
+        RepositoryRoute::FindMergeBases => Box::pin(log::find_merge_bases(call, repository)).await,
+        RepositoryRoute::CompareRevisions => Box::pin(comparison::compare_revisions(call, repository)).await,
+        RepositoryRoute::ReadFile { path } => Box::pin(files::read_file(call, repository, path)).await,
         RepositoryRoute::CreateCommit => Box::pin(commits::create_commit(call, repository)).await,
     };
     confirm_answer(repository, result).await

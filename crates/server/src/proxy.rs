@@ -1,6 +1,8 @@
 //! Passes a request to a node that can answer it.
 
-use http::header::{ACCEPT_ENCODING, AUTHORIZATION, CONNECTION, DATE, TRANSFER_ENCODING};
+use http::header::{
+    ACCEPT_ENCODING, AUTHORIZATION, CONNECTION, DATE, IF_NONE_MATCH, IF_RANGE, RANGE, TRANSFER_ENCODING,
+};
 use http::{HeaderName, HeaderValue, Request};
 use refquorum_cluster::{Error as ClusterError, Forwarded, ProxiedWrite, ProxyLimit};
 use refquorum_config::SIGNATURE_HEADER;
@@ -39,6 +41,9 @@ pub(crate) async fn forward_call(
         for name in [
             AUTHORIZATION,
             ACCEPT_ENCODING,
+            IF_NONE_MATCH,
+            IF_RANGE,
+            RANGE,
             GIT_PROTOCOL_HEADER,
             IDEMPOTENCY_KEY_HEADER,
             const { HeaderName::from_static(SIGNATURE_HEADER) },

@@ -57,7 +57,7 @@ fn find_ref(refs: &dyn RefSnapshot, name: &str) -> Option<RefTarget> {
 }
 
 /// Returns the full names that an abbreviated ref name can stand for.
-fn expand_ref_name(name: &str) -> impl Iterator<Item = String> {
+pub fn expand_ref_name(name: &str) -> impl Iterator<Item = String> {
     let names =
         ["", "refs/", TAGS_PREFIX, "refs/heads/", "refs/remotes/"].map(|prefix| format!("{prefix}{name}"));
     names.into_iter().chain([format!("refs/remotes/{name}/HEAD")]).filter(|name| is_full_name(name))

@@ -11,6 +11,7 @@ mod response;
 mod shallow;
 
 pub use fetch::FetchRequest;
+pub use fetch::expand_ref_name;
 pub use list_record::ListRecord;
 pub use refs::{
     ListRefsRequest, RefSelection, RefSnapshot, encode_peeled_ref, encode_v0_advertisement,

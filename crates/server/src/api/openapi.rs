@@ -5,7 +5,10 @@ use std::sync::LazyLock;
 use serde_json::{Value, json};
 use utoipa::OpenApi;
 
-use super::{audit, cluster, commits, contents, divergences, refs, repositories, tokens};
+use super::{
+    archive, audit, cluster, commits, comparison, contents, divergences, files, log, ref_lookups, refs,
+    repositories, tokens, trees,
+};
 use crate::response::{ErrorResponse, JSON_TYPE, Response, build_ok_response};
 use crate::route::Route;
 
@@ -28,11 +31,17 @@ use crate::route::Route;
         repositories::collect_garbage,
         refs::list_refs,
         refs::read_ref,
+        ref_lookups::look_up_refs,
         refs::update_refs,
         refs::list_history,
         contents::read_commit,
-        contents::read_tree,
-        contents::read_file,
+        trees::read_tree,
+        files::read_file,
+        files::read_blob,
+        archive::read_archive,
+        log::list_commits,
+        log::find_merge_bases,
+        comparison::compare_revisions,
         commits::create_commit,
         tokens::issue_token,
         tokens::revoke_token,
@@ -96,7 +105,8 @@ fn describe_path_parameter(name: &str) -> Value {
     let description = match name {
         "owner" => "The part of the repository name before the slash",
         "ref" => "A full ref name, such as `refs/heads/main`",
-        "revision" => "`HEAD`, a full ref name or a full oid",
+        "revision" => "`HEAD`, a full or short ref name, or a full oid",
+        "oid" => "A full oid",
         "group" => "The number of a placement group",
         "path" => "Relative to the root of the tree",
         _ => "A name",

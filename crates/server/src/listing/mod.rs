@@ -63,13 +63,17 @@ impl LineFormat {
     }
 }
 
-/// Appends `{"name":NAME,"oid":OID}`.
+/// Appends `{"name":NAME,"oid":OID}`, with `"peeled_oid"` for an annotated tag.
 pub(crate) fn encode_json_ref(output: &mut Vec<u8>, name: &str, target: &RefTarget) {
     let mut write_fields = || {
         output.write_all(b"{\"name\":")?;
         serde_json::to_writer(&mut *output, name)?;
         output.write_all(b",\"oid\":\"")?;
         target.oid.write_hex_to(output)?;
+        if let Some(peeled) = target.peeled {
+            output.write_all(b"\",\"peeled_oid\":\"")?;
+            peeled.write_hex_to(output)?;
+        }
         output.write_all(b"\"}")
     };
     write_fields().expect("writing to a Vec cannot fail");

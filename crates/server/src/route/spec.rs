@@ -114,6 +114,15 @@ impl<'a> Route<'a> {
         self.get_spec().effect == Effect::Write
     }
 
+    /// Returns whether the work of the route is unbounded, so that it must end when the client closes its output.
+    pub fn is_traversal(self) -> bool {
+        use RepositoryRoute::*;
+        matches!(
+            self,
+            Self::Repository(_, ReadArchive | ListCommits { .. } | FindMergeBases | CompareRevisions)
+        )
+    }
+
     pub fn is_read(self) -> bool {
         self.get_spec().effect == Effect::Read
     }
@@ -164,12 +173,21 @@ impl RepositoryRoute<'_> {
             Self::UploadPack => (Read, Buffered, Unchecked, UploadPack),
             Self::Describe => (Read, Empty, Only(&[]), Api),
             Self::ListReplicas => (Read, Empty, Only(&[]), Api),
-            Self::ListRefs => (Read, Empty, Only(&["prefix"]), Api),
+            Self::ListRefs => (Read, Empty, Only(&["prefix", "start_after", "limit"]), Api),
+            Self::LookUpRefs => (Read, Buffered, Only(&[]), Api),
             Self::ReadRef { .. } => (Read, Empty, Only(&["known_oid", "wait_seconds"]), Ref),
             Self::UpdateRefs => (Write, Buffered, Only(&[]), Api),
             Self::ListHistory { .. } => (Read, Empty, Only(&["limit", "cursor"]), Api),
             Self::ReadCommit { .. } => (Read, Empty, Only(&[]), Api),
-            Self::ReadTree { .. } => (Read, Empty, Only(&["revision"]), Api),
+            Self::ReadTree { .. } => (Read, Empty, Only(&["revision", "recursive", "limit", "cursor"]), Api),
+            Self::ReadBlob { .. } => (Read, Empty, Only(&[]), Api),
+            Self::ReadArchive => (Read, Empty, Only(&["revision", "path", "format"]), Api),
+            Self::ListCommits { .. } => (Read, Empty, Only(&["exclude", "path", "limit", "cursor"]), Api),
+            Self::FindMergeBases => (Read, Empty, Only(&["base", "head"]), Api),
+            Self::CompareRevisions => {
+                let names = &["base", "head", "from_merge_base", "patch", "renames", "limit", "cursor"];
+                (Read, Empty, Only(names), Api)
+            }
             Self::ReadFile { .. } => (Read, Empty, Only(&["revision"]), Api),
             Self::CreateCommit => (Write, Buffered, Only(&[]), Api),
         };

@@ -199,13 +199,13 @@ fn keeps_the_due_times_that_a_collection_does_not_cover() {
         .unwrap();
     assert_eq!(list_due_times(future), [past]);
     storage.collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap();
-    assert_eq!(list_due_times(future), []);
+    assert_eq!(list_due_times(future), Vec::<SystemTime>::new());
 
     schedule_collection(future);
     schedule_collection(past);
     assert_eq!(list_due_times(SystemTime::now()), [past]);
     storage.collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap();
-    assert_eq!(list_due_times(SystemTime::now()), []);
+    assert_eq!(list_due_times(SystemTime::now()), Vec::<SystemTime>::new());
     assert_eq!(list_due_times(future), [future]);
 
     let get_roots = || {
