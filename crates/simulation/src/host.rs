@@ -1,14 +1,16 @@
 //! The [`Host`] of a simulated node. It queues the replica's effects for the event loop.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
 use refquorum_replication::{
-    BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence, Timestamp,
-    UpdateOutcome, Value,
+    BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence, Timestamp, Transaction,
+    TransactionId, UpdateOutcome, Value,
 };
 use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId, RefName};
 
@@ -24,8 +26,11 @@ pub(crate) enum Effect {
     },
     /// The replica has voted without the new or the replaced values of a transaction.
     VoteWithoutObjects,
+    /// The replica has voted for attached objects, and has neither received their attachment nor verified them.
+    VoteWithoutVerification,
     Sync(LogPosition),
     Fetch(FetchRequest),
+    Verify(TransactionId),
     CompleteRead(OperationId, Result<Registers, ReadError>),
     CompleteUpdate(OperationId, UpdateOutcome),
 }
@@ -42,6 +47,8 @@ pub(crate) struct Machine {
     pub has_large_message: [bool; NODE_COUNT],
     /// Set during a collection: the objects that were pinned, stored or touched since it began.
     pub touched_objects: Option<ObjectSet>,
+    /// The transactions whose attachment the node has received, or whose objects it has verified.
+    pub verified_ids: BTreeSet<TransactionId>,
     pub effects: Vec<Effect>,
     pub free_space: FreeSpace,
     /// The epoch that began with the last reboot on an intact disk.
@@ -140,6 +147,13 @@ impl Host for SimulatedHost {
                     let old_oids =
                         names.filter_map(|name| machine.disk.current.registers.get(name)?.register.get_oid());
                     required_objects |= build_object_set(old_oids.chain(vote.transaction.collect_oids()));
+                    let id = vote.transaction.id;
+                    if !vote.transaction.attached_oids.is_empty()
+                        && id.proposer != self.ballot_clock.get_proposer()
+                        && !machine.verified_ids.contains(&id)
+                    {
+                        machine.effects.push(Effect::VoteWithoutVerification);
+                    }
                 }
                 _ => {}
             }
@@ -190,6 +204,10 @@ impl Host for SimulatedHost {
 
     fn fetch_objects(&mut self, request: FetchRequest) {
         self.queue_effect(Effect::Fetch(request));
+    }
+
+    fn verify_objects(&mut self, transaction: Arc<Transaction>) {
+        self.queue_effect(Effect::Verify(transaction.id));
     }
 
     fn complete_read(&mut self, token: OperationId, result: Result<Registers, ReadError>) {
