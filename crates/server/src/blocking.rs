@@ -29,6 +29,7 @@ pub(crate) struct BlockingTasks {
     cluster: Arc<Cluster>,
     /// Fetches and reads of objects have their own queues, so that they delay no write.
     read_quotas: ReadQuotaTable,
+    query_quotas: ReadQuotaTable,
     commit_quotas: ReadQuotaTable,
     task_queue: TaskQueue,
     hot_task_queue: TaskQueue,
@@ -40,6 +41,7 @@ impl BlockingTasks {
         Self {
             cluster,
             read_quotas: ReadQuotaTable::new(task_count),
+            query_quotas: ReadQuotaTable::new(task_count),
             commit_quotas: ReadQuotaTable::new(task_count),
             task_queue: TaskQueue::new(task_count),
             hot_task_queue: TaskQueue::new(task_count),
@@ -65,13 +67,24 @@ impl BlockingTasks {
         self.cluster.context.run_blocking(move || (task(), permits).0).await
     }
 
-    /// Like [`Self::run_task`], for a task that no write depends on. Dropping the future cancels the task.
+    /// Like [`Self::run_task`], for a task that no write depends on.
     pub async fn run_read_task<T: Send + 'static>(
         &self,
         repository: &RepositoryId,
         task: impl FnOnce(&Reservation) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let mut reservation = self.admit_read(&self.read_quotas.get_quotas(repository)).await?;
+        let reservation = self.admit_read(&self.read_quotas.get_quotas(repository)).await?;
+        self.cluster.context.run_blocking(move || task(&reservation)).await
+    }
+
+    /// Like [`Self::run_read_task`], for a read of the JSON API. It has its own queues, so that long traversals delay
+    /// no fetch. Dropping the future cancels the task.
+    pub async fn run_query_task<T: Send + 'static>(
+        &self,
+        repository: &RepositoryId,
+        task: impl FnOnce(&Reservation) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let mut reservation = self.admit_read(&self.query_quotas.get_quotas(repository)).await?;
         let _guard = reservation.create_cancellation_guard();
         self.cluster.context.run_blocking(move || task(&reservation)).await
     }

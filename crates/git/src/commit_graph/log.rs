@@ -12,8 +12,8 @@ use super::{CommitGraph, NodeIndex, NodeList};
 use crate::diff::FileVersion;
 use crate::{BYTES_PER_OID, ObjectKind, Result};
 
-/// These bound the size of a [`LogPosition`], which must fit in a URL.
-const MAX_FRONTIER_LENGTH: usize = 128;
+/// These bound the oids of a [`LogPosition`], whose base64 must fit in the 8 KiB that nginx allows for a request line.
+const MAX_FRONTIER_SIZE: usize = 4 << 10;
 const MAX_OLDEST_VISITED_COUNT: usize = 16;
 
 pub struct LogQuery<'a> {
@@ -144,7 +144,8 @@ impl<'w, 'a> LogWalk<'w, 'a> {
     }
 
     fn into_position(self) -> LogPosition {
-        let has_frontier = self.visit_count > 0 && self.queue.len() <= MAX_FRONTIER_LENGTH;
+        let has_frontier =
+            self.visit_count > 0 && self.queue.len() * self.start.as_slice().len() <= MAX_FRONTIER_SIZE;
         let queue = self.queue.into_sorted_vec();
         let frontier = has_frontier.then(|| Frontier {
             queued: queue.iter().rev().map(|(.., index)| self.graph.get_node(*index).oid).collect(),

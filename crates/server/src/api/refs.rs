@@ -145,7 +145,7 @@ async fn list_ref_page(call: &Call<'_>, repository: &Repository, prefix: String)
         output.extend(format!("],\"next_start_after\":{next_start_after}}}").bytes());
         Ok(output)
     };
-    let content = call.server.blocking_tasks.run_read_task(repository.get_id(), encode_page).await?;
+    let content = call.server.blocking_tasks.run_query_task(repository.get_id(), encode_page).await?;
     Ok(build_ok_response(JSON_TYPE, call.server.budgets.request_memory.reserve_response(content.into())?))
 }
 

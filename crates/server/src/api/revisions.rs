@@ -136,7 +136,7 @@ pub(super) async fn read_objects<T: Send + 'static>(
     let (id, repository) = (repository.get_id(), repository.clone());
     let tasks = &call.server.blocking_tasks;
     tasks
-        .run_read_task(id, move |reservation| {
+        .run_query_task(id, move |reservation| {
             Ok((task(repository.get_reader().with_reservation(reservation))?, pins))
         })
         .await
