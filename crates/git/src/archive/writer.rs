@@ -24,6 +24,8 @@ const MAX_INLINE_LINK_LENGTH: usize = 100;
 const MAX_CONVERTED_FILE_SIZE: u64 = 512 << 20;
 /// The memory of the state and the buffers of the gzip encoder.
 const ENCODER_SIZE: usize = 512 << 10;
+/// At Git's level 6, compression takes two thirds of the time. See `journal/review-reads.md`.
+const COMPRESSION_LEVEL: Compression = Compression::new(2);
 
 pub(super) fn write_archive(
     archive: &Archive,
@@ -42,7 +44,7 @@ pub(super) fn write_archive(
         return write_tar(&mut output);
     }
     reader.charge_bytes(ENCODER_SIZE)?;
-    let mut encoder = BufWriter::with_capacity(CHUNK_SIZE, GzEncoder::new(output, Compression::default()));
+    let mut encoder = BufWriter::with_capacity(CHUNK_SIZE, GzEncoder::new(output, COMPRESSION_LEVEL));
     write_tar(&mut encoder)?;
     Ok(encoder.into_inner().map_err(io::Error::from)?.try_finish()?)
 }
