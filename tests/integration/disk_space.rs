@@ -16,7 +16,11 @@ const DISK_BYTES: u64 = 256 * MIB;
 
 /// Returns a cluster in a mount namespace, in which each data directory is a tmpfs.
 fn start_on_small_disks() -> TestCluster {
-    let mut cluster = TestCluster::start_private(&[]);
+    start_small_disk_cluster(&[])
+}
+
+pub fn start_small_disk_cluster(arguments: &[&str]) -> TestCluster {
+    let mut cluster = TestCluster::start_private(arguments);
     let directory = cluster.get_directory().to_owned();
     let script = format!(
         r#"#!/usr/bin/env -S unshare --map-root-user --mount sh -e
@@ -30,7 +34,7 @@ fn start_on_small_disks() -> TestCluster {
     fs::write(&script_file, script).unwrap();
     fs::set_permissions(&script_file, fs::Permissions::from_mode(0o755)).unwrap();
     assert!(cluster.process.stop_cluster().unwrap().success());
-    cluster.process = ClusterProcess::start_cluster(&script_file, &directory, &[], TIMEOUT).unwrap();
+    cluster.process = ClusterProcess::start_cluster(&script_file, &directory, arguments, TIMEOUT).unwrap();
     cluster
 }
 
@@ -46,7 +50,7 @@ fn get_filler_path(cluster: &TestCluster, node_name: &str) -> PathBuf {
 }
 
 /// Uses the space of a node as another program would, and waits until its peers can know.
-fn set_free_space(cluster: &TestCluster, node_name: &str, free_bytes: u64) {
+pub fn set_free_space(cluster: &TestCluster, node_name: &str, free_bytes: u64) {
     let mut file = File::create(get_filler_path(cluster, node_name)).unwrap();
     let statistics = rustix::fs::fstatvfs(&file).unwrap();
     assert_eq!(statistics.f_blocks * statistics.f_frsize, DISK_BYTES, "the filler is not on the node's disk");
