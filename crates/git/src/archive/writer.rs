@@ -24,7 +24,7 @@ const MAX_INLINE_LINK_LENGTH: usize = 100;
 const MAX_CONVERTED_FILE_SIZE: u64 = 512 << 20;
 /// The memory of the state and the buffers of the gzip encoder.
 const ENCODER_SIZE: usize = 512 << 10;
-/// At Git's level 6, compression takes two thirds of the time. See `journal/review-reads.md`.
+/// Git's level 6 almost doubles the time of a large archive. See `journal/review-reads.md`.
 const COMPRESSION_LEVEL: Compression = Compression::new(2);
 
 pub(super) fn write_archive(
