@@ -44,6 +44,7 @@ fn has_the_files_of_git_archive() {
         &local,
         &[
             (&long_path, b"long"),
+            (&format!("{}/..{}", "n".repeat(97), "n".repeat(200)), b"the first 100 bytes end with /.."),
             ("large", &generate_random_bytes(600_000)),
             ("empty", b""),
             ("run.bat", b"a\nb\r\n\0c\n"),
@@ -59,7 +60,7 @@ fn has_the_files_of_git_archive() {
             ("private/deep/file", b"ignored"),
         ],
     );
-    for (path, target) in [("link", "..//a/./b"), ("long-link", &long_path)] {
+    for (path, target) in [("link", "..//a/./b"), ("long-link", &long_path), (&"l".repeat(200), &long_path)] {
         std::os::unix::fs::symlink(target, local.get_path().join(path)).unwrap();
     }
     local.run_git(&["add", "."]);

@@ -20,6 +20,8 @@ use crate::{ObjectKind, ObjectReader, Result};
 
 const BLOCK_SIZE: u64 = 512;
 const MAX_INLINE_LINK_LENGTH: usize = 100;
+/// The name in the ustar header of an entry whose path is in a pax header.
+const PLACEHOLDER_PATH: &str = "long-path";
 /// Git's `core.bigFileThreshold`, above which it does not convert a file either.
 const MAX_CONVERTED_FILE_SIZE: u64 = 512 << 20;
 /// The memory of the state and the buffers of the gzip encoder.
@@ -101,6 +103,7 @@ impl<W: Write> TarWriter<'_, W> {
             _ => self.write_header(
                 self.build_header(EntryType::Directory, 0o775, 0)?,
                 &[entry.path, b"/"].concat(),
+                None,
             ),
         }
     }
@@ -109,7 +112,7 @@ impl<W: Write> TarWriter<'_, W> {
         let stored = self.reader.get_entry(&entry.version.oid)?;
         let mut size = stored.header.size;
         if entry.conversion == Conversion::default() || size > MAX_CONVERTED_FILE_SIZE {
-            self.write_header(self.build_header(EntryType::Regular, mode, size)?, entry.path)?;
+            self.write_header(self.build_header(EntryType::Regular, mode, size)?, entry.path, None)?;
             self.reader.stream_entry(&stored, self.builder.get_mut())?;
         } else {
             let charge_length = |length| self.reader.charge_bytes(self.peak_size.record_size(3 * length));
@@ -122,7 +125,7 @@ impl<W: Write> TarWriter<'_, W> {
                 &charge_length,
             )?;
             size = content.len() as u64;
-            self.write_header(self.build_header(EntryType::Regular, mode, size)?, entry.path)?;
+            self.write_header(self.build_header(EntryType::Regular, mode, size)?, entry.path, None)?;
             self.builder.get_mut().write_all(&content)?;
         }
         let padding = &[0; BLOCK_SIZE as usize][..(size.next_multiple_of(BLOCK_SIZE) - size) as usize];
@@ -132,12 +135,9 @@ impl<W: Write> TarWriter<'_, W> {
     fn write_link(&mut self, entry: &ArchiveEntry<'_>) -> Result<()> {
         let content = self.reader.load_data(&entry.version.oid, ObjectKind::Blob)?;
         let target = &content[..memchr::memchr(0, &content).unwrap_or(content.len())];
-        if target.len() > MAX_INLINE_LINK_LENGTH {
-            self.builder.append_pax_extensions([("linkpath", target)])?;
-        }
         let mut header = self.build_header(EntryType::Symlink, 0o777, 0)?;
         header.set_link_name_literal(&target[..target.len().min(MAX_INLINE_LINK_LENGTH)])?;
-        self.write_header(header, entry.path)
+        self.write_header(header, entry.path, (target.len() > MAX_INLINE_LINK_LENGTH).then_some(target))
     }
 
     fn build_header(&self, entry_type: EntryType, mode: u32, size: u64) -> Result<Header> {
@@ -154,7 +154,16 @@ impl<W: Write> TarWriter<'_, W> {
     }
 
     /// The caller writes the content and its padding.
-    fn write_header(&mut self, mut header: Header, path: &[u8]) -> Result<()> {
-        Ok(self.builder.append_data(&mut header, OsStr::from_bytes(path), io::empty())?)
+    ///
+    /// `Builder::append_data` would truncate a long `path`, and fail if the result is empty or ends with `..`.
+    fn write_header(&mut self, mut header: Header, path: &[u8], long_target: Option<&[u8]>) -> Result<()> {
+        let mut extensions = Vec::from_iter(long_target.map(|target| ("linkpath", target)));
+        if header.set_path(OsStr::from_bytes(path)).is_err() {
+            header.set_path(PLACEHOLDER_PATH)?;
+            extensions.push(("path", path));
+        }
+        header.set_cksum();
+        self.builder.append_pax_extensions(extensions)?;
+        Ok(self.builder.append(&header, io::empty())?)
     }
 }
