@@ -2,9 +2,10 @@
 
 use std::io::Write;
 
-use refquorum_git::object::FileMode;
+use refquorum_git::object::{FileMode, TreeEntry, encode_tree};
 use refquorum_git::{ObjectKind, PackWriter};
 
+use super::{get_text, list_all_pages};
 use crate::disks::read_counter;
 use crate::harness::pack::{FORMAT, add_object, add_tree, push_tree};
 use crate::harness::*;
@@ -50,4 +51,39 @@ fn an_endless_comparison_is_paged_or_rejected_or_ends_with_its_connection() {
         drop(socket);
         wait_until("the comparison has ended", || count_reserved_bytes() == 0);
     }
+}
+
+#[test]
+fn limits_the_cost_of_a_traversal_of_repeated_trees() {
+    let cluster = TestCluster::get_shared();
+    let (remote, mut pack) = (cluster.create_remote(), PackWriter::new(FORMAT));
+    let (blob, empty_tree) =
+        (add_object(&mut pack, ObjectKind::Blob, b"a"), add_tree(&mut pack, FileMode::FILE, []));
+    let file_tree = add_tree(&mut pack, FileMode::FILE, [blob]);
+    let many_directories =
+        (0..12).fold(empty_tree, |tree, _| add_tree(&mut pack, FileMode::TREE, [tree; 16]));
+    // Paths of 50 KB reach the limit after few visits.
+    let long_paths = (0..200).fold(many_directories, |oid, _| {
+        let entry = TreeEntry { mode: FileMode::TREE, name: &[b'n'; 250], oid };
+        add_object(&mut pack, ObjectKind::Tree, &encode_tree(&mut [entry]))
+    });
+    let head = add_tree(&mut pack, FileMode::TREE, [file_tree, long_paths]);
+    // Each of the 1,000 changed files is in a pair of trees of 136 KB.
+    let [old_tree, new_tree] = [2000, 2001].map(|file_count| {
+        let directory = add_tree(&mut pack, FileMode::FILE, vec![blob; file_count]);
+        add_tree(&mut pack, FileMode::TREE, [directory; 1000])
+    });
+    let root = add_tree(&mut pack, FileMode::TREE, [head, old_tree, new_tree]);
+    assert_contains(&push_tree(&remote, pack, root, None).1, "ok refs/heads/main");
+
+    for route in
+        [format!("/compare?base={empty_tree}&head={head}&renames=true"), format!("/archive?revision={head}")]
+    {
+        assert_contains(&remote.send_get(WEST_1, &route).expect_status(422).text, "max_traversal_cost");
+    }
+    let route = format!("/compare?base={old_tree}&head={new_tree}&limit=100000");
+    assert!(remote.send_get(WEST_1, &route).expect_json(200)["next_cursor"].is_string());
+    let files = list_all_pages(&remote, &route, "files");
+    let paths: Vec<_> = files.iter().map(|file| get_text(&file["path"])).collect();
+    assert_eq!(paths, Vec::from_iter((0..1000).map(|index| format!("{index:06}/002000"))));
 }

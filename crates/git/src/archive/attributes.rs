@@ -18,14 +18,16 @@ pub(super) const ATTRIBUTES_FILE_NAME: &str = ".gitattributes";
 const MAX_ATTRIBUTES_FILE_SIZE: u64 = 100 << 20;
 /// The memory of the parsed patterns and attribute names, per byte of their file.
 const MEMORY_PER_BYTE: usize = 128;
+/// Matching a path against this many bytes of patterns costs a traversal as much as one byte of a tree.
+const PATTERN_BYTES_PER_COST_UNIT: usize = 16;
 const ATTRIBUTE_NAMES: [&str; 6] = ["export-ignore", "export-subst", "ident", "text", "crlf", "eol"];
 
 pub(super) struct AttributeStack {
     search: Search,
     collection: MetadataCollection,
     outcome: Outcome,
-    /// The depth of the directory of each file in `search`. That of the root is 0.
-    depths: Vec<usize>,
+    /// For each file in `search`, the depth of its directory, which is 0 for the root, and the size of the files up to it.
+    files: Vec<(usize, usize)>,
 }
 
 impl AttributeStack {
@@ -33,7 +35,7 @@ impl AttributeStack {
         let (mut collection, mut outcome) = (MetadataCollection::default(), Outcome::default());
         let search = Search::new_globals(None::<PathBuf>, &mut Vec::new(), &mut collection)?;
         outcome.initialize_with_selection(&collection, ATTRIBUTE_NAMES);
-        Ok(Self { search, collection, outcome, depths: Vec::new() })
+        Ok(Self { search, collection, outcome, files: Vec::new() })
     }
 
     /// Adds the `.gitattributes` file `oid` of `directory`, which has `depth` components.
@@ -55,9 +57,18 @@ impl AttributeStack {
                 Attributes,
             )?;
             self.search.add_pattern_list(patterns, &mut self.collection, depth == 0);
-            self.depths.push(depth);
+            self.files.push((depth, self.get_total_size() + entry.header.size as usize));
         }
         Ok(())
+    }
+
+    fn get_total_size(&self) -> usize {
+        self.files.last().map_or(0, |(_, total_size)| *total_size)
+    }
+
+    /// Returns the traversal cost of [`Self::find_conversion`].
+    pub(super) fn estimate_match_cost(&self) -> usize {
+        self.get_total_size() / PATTERN_BYTES_PER_COST_UNIT
     }
 
     /// Returns `None` if `path`, which has `depth` components, has `export-ignore`. Paths must be passed in tree order.
@@ -67,7 +78,7 @@ impl AttributeStack {
         depth: usize,
         is_directory: bool,
     ) -> Option<Conversion> {
-        while self.depths.pop_if(|file_depth| *file_depth >= depth).is_some() {
+        while self.files.pop_if(|(file_depth, _)| *file_depth >= depth).is_some() {
             self.search.pop_pattern_list();
         }
         self.outcome.initialize(&self.collection);

@@ -12,13 +12,10 @@ use refquorum_types::ObjectId;
 use self::attributes::{ATTRIBUTES_FILE_NAME, AttributeStack};
 use self::conversion::Conversion;
 use crate::diff::{FileVersion, TreeComparison};
-use crate::error::{check_limit, quote_bytes};
+use crate::error::quote_bytes;
 use crate::ingest::check_entry_name;
 use crate::object::TreeIterator;
 use crate::{Error, ObjectKind, ObjectReader, Result};
-
-/// A few trees can have exponentially many paths.
-const MAX_ENTRY_COUNT: u64 = 10_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ArchiveFormat {
@@ -78,17 +75,15 @@ impl Archive {
         enter_directory(&reader, &mut attributes, b"", 0, &self.tree)?;
         // The depth, path length and version of each directory above the current path that is not visited yet.
         let mut pending_directories = Vec::<(usize, usize, FileVersion)>::new();
-        let mut entry_count = 0;
         while let Some(change) = listing.next().transpose()? {
             let (path, version, depth) = (&change.path[..], change.get_latest_version(), listing.get_depth());
-            entry_count += 1;
-            check_limit("max_archive_entry_count", MAX_ENTRY_COUNT, entry_count)?;
             if !is_within(path, &self.path) && !is_within(&self.path, path) {
                 listing.skip_directory();
                 continue;
             }
             pending_directories
                 .truncate(pending_directories.partition_point(|(other_depth, ..)| *other_depth < depth));
+            listing.charge_cost(attributes.estimate_match_cost())?;
             let is_blob = version.mode.get_link_kind() == Some(ObjectKind::Blob);
             match (attributes.find_conversion(path, depth, !is_blob), change.is_directory()) {
                 (None, true) => listing.skip_directory(),

@@ -135,9 +135,11 @@ fn list_files(
 ) -> Result<(Vec<ChangedFile>, Option<TreePosition>)> {
     let mut comparison = TreeComparison::new(reader, Some(old_tree), new_tree).start_at(start)?;
     let (mut patch_builder, mut renames) = (PatchBuilder::new(reader), None);
-    let (mut files, mut page_size) = (Vec::new(), 0);
+    let (mut files, mut page_size, start_cost) = (Vec::new(), 0, comparison.get_cost());
     while let Some(mut change) = comparison.next().transpose()? {
-        if page_size + patch_builder.get_compared_size() / COMPARED_BYTES_PER_PAGE_BYTE >= MAX_PAGE_SIZE {
+        let compared_size = comparison.get_cost() - start_cost + patch_builder.get_compared_size();
+        // The first change is always consumed, so that the cursor advances.
+        if page_size > 0 && page_size + compared_size / COMPARED_BYTES_PER_PAGE_BYTE >= MAX_PAGE_SIZE {
             return Ok((files, Some(comparison.get_position())));
         }
         let entry_size = change.path.len() + 2 * new_tree.as_bytes().len();
