@@ -104,7 +104,10 @@ impl<'a> ObjectReader<'a> {
         if entry.header.delta.is_some() || entry.header.size <= MAX_CACHED_BLOB_SIZE as u64 {
             return Ok(output.write_all(&self.resolve_entry(entry)?.object.data)?);
         }
-        self.stream_whole_entry(entry, |chunk| Ok(output.write_all(chunk)?))
+        self.stream_whole_entry(entry, |chunk| {
+            self.check_cancellation()?;
+            Ok(output.write_all(chunk)?)
+        })
     }
 
     /// Returns the kind of `oid` and the value for a ref that points to it.

@@ -4,10 +4,11 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
+use http_body_util::BodyExt;
 use refquorum_cluster::Cluster;
 use refquorum_git::{MemoryBudget, Reservation, ShortagePolicy};
 use refquorum_transport::Body;
-use refquorum_transport::body::{BodyWriter, create_chunked_channel_body, create_full_body};
+use refquorum_transport::body::{BodyWriter, box_body, create_chunked_channel_body, create_full_body};
 use refquorum_types::RepositoryId;
 use tokio::sync::oneshot;
 
@@ -125,9 +126,37 @@ impl BlockingTasks {
         request_id: &str,
         task: impl FnOnce(&Reservation, &mut dyn Write) -> Result<()> + Send + 'static,
     ) -> Result<BoxFuture<'static, Result<Body>>> {
-        let (sender, receiver) = oneshot::channel();
         let quotas = self.read_quotas.get_quotas(repository);
         let reservation = self.admit_read(&quotas).await?;
+        Ok(self.spawn_output_task(quotas, reservation, request_id, task))
+    }
+
+    /// Like [`Self::stream_output`]. Dropping the future or the body cancels `task`, even while that writes nothing.
+    pub async fn stream_cancellable_output(
+        &self,
+        repository: &RepositoryId,
+        request_id: &str,
+        task: impl FnOnce(&Reservation, &mut dyn Write) -> Result<()> + Send + 'static,
+    ) -> Result<Body> {
+        let quotas = self.read_quotas.get_quotas(repository);
+        let mut reservation = self.admit_read(&quotas).await?;
+        let guard = reservation.create_cancellation_guard();
+        let body = self.spawn_output_task(quotas, reservation, request_id, task).await?;
+        // Unlike `map_frame`, `map_err` keeps the length of the body.
+        Ok(box_body(body.map_err(move |error| {
+            let _guard = &guard;
+            error
+        })))
+    }
+
+    fn spawn_output_task(
+        &self,
+        quotas: ReadQuotas,
+        reservation: Reservation,
+        request_id: &str,
+        task: impl FnOnce(&Reservation, &mut dyn Write) -> Result<()> + Send + 'static,
+    ) -> BoxFuture<'static, Result<Body>> {
+        let (sender, receiver) = oneshot::channel();
         let (request_id, budget) = (request_id.to_owned(), self.cluster.context.memory_budget.clone());
         drop(self.cluster.context.run_blocking(move || {
             let mut output = ResponseOutput {
@@ -142,7 +171,7 @@ impl BlockingTasks {
             let result = result.and_then(|()| task(&reservation, &mut output));
             output.finish_output(result, &budget, &request_id);
         }));
-        Ok(Box::pin(async { receiver.await.expect("the task sends a body or an error") }))
+        Box::pin(async { receiver.await.expect("the task sends a body or an error") })
     }
 }
 

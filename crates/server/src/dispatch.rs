@@ -160,7 +160,7 @@ async fn serve_route(
     {
         connection.begin_long_poll();
     }
-    if let (Origin::Client(connection), true) = (origin, route.is_traversal()) {
+    if let (Origin::Client(connection), true) = (origin, route.is_traversal(&head.headers)) {
         connection.begin_long_poll();
     }
     match serve_call(&call, route, name).await {

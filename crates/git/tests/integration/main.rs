@@ -1,5 +1,6 @@
 //! Tests of the public API, many of them against the `git` binary.
 
+mod cancellation;
 mod clonability;
 mod commit_graph;
 mod fetch;

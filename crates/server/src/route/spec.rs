@@ -115,12 +115,16 @@ impl<'a> Route<'a> {
     }
 
     /// Returns whether the work of the route is unbounded, so that it must end when the client closes its output.
-    pub fn is_traversal(self) -> bool {
+    pub fn is_traversal(self, headers: &http::HeaderMap) -> bool {
         use RepositoryRoute::*;
-        matches!(
-            self,
-            Self::Repository(_, ReadArchive | ListCommits { .. } | FindMergeBases | CompareRevisions)
-        )
+        match self {
+            Self::Repository(_, ReadArchive | ListCommits { .. } | FindMergeBases | CompareRevisions) => true,
+            // The bytes before the range are inflated without any output.
+            Self::Repository(_, ReadFile { .. } | ReadBlob { .. }) => {
+                headers.contains_key(http::header::RANGE)
+            }
+            _ => false,
+        }
     }
 
     pub fn is_read(self) -> bool {
