@@ -11,7 +11,7 @@ use crate::harness::pack::{FORMAT, add_object, add_tree, push_tree};
 use crate::harness::*;
 
 #[test]
-fn an_endless_comparison_is_paged_or_rejected_or_ends_with_its_connection() {
+fn a_long_traversal_is_paged_or_rejected_or_ends_with_its_connection() {
     let cluster =
         TestCluster::start_private(&["--sites=east=3,west=2,far=1", "--set=limits.memory_budget=320MiB"]);
     let (remote, mut pack) = (cluster.create_remote(), PackWriter::new(FORMAT));
@@ -20,8 +20,14 @@ fn an_endless_comparison_is_paged_or_rejected_or_ends_with_its_connection() {
     let file_tree = add_tree(&mut pack, FileMode::FILE, [blob]);
     let [many_files, many_directories] = [file_tree, empty_tree]
         .map(|leaf| (0..12).fold(leaf, |tree, _| add_tree(&mut pack, FileMode::TREE, [tree; 16])));
-    let file_and_directories = add_tree(&mut pack, FileMode::TREE, [file_tree, many_directories]);
-    let root = add_tree(&mut pack, FileMode::TREE, [many_files, file_and_directories]);
+    // With these patterns, an archive takes longer than `TIMEOUT` to reach `max_traversal_cost`.
+    let attributes = add_object(&mut pack, ObjectKind::Blob, &b"**/*/x* eol\n".repeat(1000));
+    let mut entries = [
+        TreeEntry { mode: FileMode::FILE, name: b".gitattributes", oid: attributes },
+        TreeEntry { mode: FileMode::TREE, name: b"directories", oid: many_directories },
+    ];
+    let slow_tree = add_object(&mut pack, ObjectKind::Tree, &encode_tree(&mut entries));
+    let root = add_tree(&mut pack, FileMode::TREE, [many_files, slow_tree]);
     assert_contains(&push_tree(&remote, pack, root, None).1, "ok refs/heads/main");
 
     for route in
@@ -40,16 +46,17 @@ fn an_endless_comparison_is_paged_or_rejected_or_ends_with_its_connection() {
         NODES.into_iter().chain(["east-3"]).map(read_size).sum::<u64>()
     };
     for node_name in node_names {
-        let (mut socket, query) = (
-            cluster.connect_socket(node_name),
-            format!("base={empty_tree}&head={file_and_directories}&renames=true"),
-        );
+        let mut socket = cluster.connect_socket(node_name);
         let headers = format!("Host: test\r\nAuthorization: Bearer {}", remote.token);
-        write!(socket, "GET /api/v1/repos/{}/compare?{query} HTTP/1.1\r\n{headers}\r\n\r\n", remote.name)
-            .unwrap();
-        wait_until("the comparison has reserved memory", || count_reserved_bytes() > 0);
+        write!(
+            socket,
+            "GET /api/v1/repos/{}/archive?revision={slow_tree} HTTP/1.1\r\n{headers}\r\n\r\n",
+            remote.name
+        )
+        .unwrap();
+        wait_until("the traversal has reserved memory", || count_reserved_bytes() > 0);
         drop(socket);
-        wait_until("the comparison has ended", || count_reserved_bytes() == 0);
+        wait_until("the traversal has ended", || count_reserved_bytes() == 0);
     }
 }
 

@@ -18,7 +18,8 @@ pub(super) const ATTRIBUTES_FILE_NAME: &str = ".gitattributes";
 const MAX_ATTRIBUTES_FILE_SIZE: u64 = 100 << 20;
 /// The memory of the parsed patterns and attribute names, per byte of their file.
 const MEMORY_PER_BYTE: usize = 128;
-/// Matching a path against this many bytes of patterns costs a traversal as much as one byte of a tree.
+/// Matching this many bytes of a path against this many bytes of patterns has a traversal cost of 1.
+const PATH_BYTES_PER_COST_UNIT: usize = 128;
 const PATTERN_BYTES_PER_COST_UNIT: usize = 16;
 const ATTRIBUTE_NAMES: [&str; 6] = ["export-ignore", "export-subst", "ident", "text", "crlf", "eol"];
 
@@ -67,8 +68,8 @@ impl AttributeStack {
     }
 
     /// Returns the traversal cost of [`Self::find_conversion`].
-    pub(super) fn estimate_match_cost(&self) -> usize {
-        self.get_total_size() / PATTERN_BYTES_PER_COST_UNIT
+    pub(super) fn estimate_match_cost(&self, path: &[u8]) -> usize {
+        self.get_total_size() / PATTERN_BYTES_PER_COST_UNIT * path.len().div_ceil(PATH_BYTES_PER_COST_UNIT)
     }
 
     /// Returns `None` if `path`, which has `depth` components, has `export-ignore`. Paths must be passed in tree order.

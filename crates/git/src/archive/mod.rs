@@ -83,7 +83,7 @@ impl Archive {
             }
             pending_directories
                 .truncate(pending_directories.partition_point(|(other_depth, ..)| *other_depth < depth));
-            listing.charge_cost(attributes.estimate_match_cost())?;
+            listing.cost.charge_units(attributes.estimate_match_cost(path))?;
             let is_blob = version.mode.get_link_kind() == Some(ObjectKind::Blob);
             match (attributes.find_conversion(path, depth, !is_blob), change.is_directory()) {
                 (None, true) => listing.skip_directory(),

@@ -1,5 +1,6 @@
 //! Compares trees path by path and files line by line, and detects renames.
 
+mod cost;
 mod patch;
 mod renames;
 mod similarity;

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use foldhash::{HashMap, HashSet};
 use refquorum_types::ObjectId;
 
+use super::cost::TraversalCost;
 use super::similarity::{MAX_SCORE, ScoredFile};
 use super::{FileVersion, TreeComparison, TreePosition};
 use crate::{ObjectReader, Result};
@@ -43,8 +44,13 @@ pub struct Renames {
 
 impl Renames {
     pub fn detect_renames(reader: ObjectReader<'_>, old_tree: ObjectId, new_tree: ObjectId) -> Result<Self> {
-        let mut search =
-            RenameSearch { reader, sources: Vec::new(), targets: Vec::new(), renames: Self::default() };
+        let mut search = RenameSearch {
+            reader,
+            cost: TraversalCost::default(),
+            sources: Vec::new(),
+            targets: Vec::new(),
+            renames: Self::default(),
+        };
         let mut comparison = TreeComparison::new(reader, Some(old_tree), new_tree);
         while let Some(change) = comparison.next().transpose()? {
             let (candidates, version) = match (change.old, change.new) {
@@ -64,6 +70,7 @@ impl Renames {
                 is_paired: false,
             });
         }
+        search.cost = comparison.cost;
         search.record_pairs(search.find_identical_pairs());
         let pairs = search.find_same_name_pairs()?;
         search.record_pairs(pairs);
@@ -87,6 +94,7 @@ type Pair = (usize, usize);
 
 struct RenameSearch<'a> {
     reader: ObjectReader<'a>,
+    cost: TraversalCost,
     /// The deleted and the added files that are not paired yet.
     sources: Vec<Candidate>,
     targets: Vec<Candidate>,
@@ -145,7 +153,7 @@ impl RenameSearch<'_> {
         for (source_index, target_index) in unscored_pairs {
             let (source, target) =
                 (&mut self.sources[source_index].file, &mut self.targets[target_index].file);
-            let score = source.compute_score(target, &self.reader, MIN_SAME_NAME_SCORE)?;
+            let score = source.compute_score(target, &self.reader, &mut self.cost, MIN_SAME_NAME_SCORE)?;
             pairs.extend(score.map(|_| (source_index, target_index)));
         }
         Ok(pairs)
@@ -160,7 +168,9 @@ impl RenameSearch<'_> {
         for (target_index, target) in self.targets.iter_mut().enumerate() {
             let start = ranked_pairs.len();
             for (source_index, source) in self.sources.iter_mut().enumerate() {
-                if let Some(score) = source.file.compute_score(&mut target.file, &self.reader, MIN_SCORE)? {
+                if let Some(score) =
+                    source.file.compute_score(&mut target.file, &self.reader, &mut self.cost, MIN_SCORE)?
+                {
                     ranked_pairs.push((
                         Reverse((score, source.get_name() == target.get_name())),
                         target_index,

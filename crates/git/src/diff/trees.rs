@@ -3,14 +3,11 @@
 use refquorum_types::ObjectId;
 use serde::{Deserialize, Serialize};
 
-use crate::error::check_limit;
+use super::cost::TraversalCost;
 use crate::memory::PeakSize;
 use crate::object::{FileMode, TreeDiff};
 use crate::{ObjectKind, ObjectReader, Result};
 
-/// Bounds the time of a traversal, because a few trees can have exponentially many paths. A byte of a tree or of a path
-/// costs 1 at each visit.
-const MAX_TRAVERSAL_COST: u64 = 2 << 30;
 const COST_PER_CHANGE: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,7 +68,7 @@ pub struct TreeComparison<'a> {
     /// The last result, if it is a directory.
     unexpanded: Option<PathChange>,
     peak_size: PeakSize,
-    cost: usize,
+    pub(crate) cost: TraversalCost,
 }
 
 impl<'a> TreeComparison<'a> {
@@ -85,7 +82,7 @@ impl<'a> TreeComparison<'a> {
             path: Vec::new(),
             unexpanded,
             peak_size: PeakSize::default(),
-            cost: 0,
+            cost: TraversalCost::default(),
         }
     }
 
@@ -118,12 +115,7 @@ impl<'a> TreeComparison<'a> {
 
     /// Returns the work so far, in the unit of one byte that is read.
     pub fn get_cost(&self) -> usize {
-        self.cost
-    }
-
-    pub(crate) fn charge_cost(&mut self, cost: usize) -> Result<()> {
-        self.cost += cost;
-        check_limit("max_traversal_cost", MAX_TRAVERSAL_COST, self.cost as u64)
+        self.cost.0
     }
 
     fn expand_directory(&mut self) -> Result<Option<&mut Directory>> {
@@ -134,7 +126,7 @@ impl<'a> TreeComparison<'a> {
             })
         });
         let (old_data, new_data, mut changes) = (old_data?, new_data?, Vec::new());
-        self.charge_cost(old_data.len() + new_data.len())?;
+        self.cost.charge_units(old_data.len() + new_data.len())?;
         let mut total_size = self.directories.last().map_or(0, |parent| parent.total_size);
         for change in TreeDiff::new(self.reader.get_object_format(), &old_data, &new_data) {
             let change = change.map_err(|error| {
@@ -164,7 +156,7 @@ impl<'a> TreeComparison<'a> {
                     path: [&self.path[..directory.path_length], &change.path].concat(),
                     ..*change
                 };
-                self.charge_cost(COST_PER_CHANGE + change.path.len())?;
+                self.cost.charge_units(COST_PER_CHANGE + change.path.len())?;
                 self.unexpanded = change.is_directory().then(|| change.clone());
                 return Ok(Some(change));
             }
