@@ -42,7 +42,16 @@ The guess that 128 queued commits suffice was wrong: Git's history has up to 177
 
 The other eight have one or two more merges, and lack nothing. Each such merge has an excluded parent. Git means not to simplify a merge to one, but knows only the excluded commits that its walk by date has reached. Reproducing that would make the answer depend on commit times.
 
+## Found in review
+
+| Defect | Fix |
+| --- | --- |
+| A detection of renames never ended in repeated empty directories, and hashed a repeated blob once per path. A page of a comparison did not count its trees, nor an archive its patterns. | One cost per traversal. The first two now get 422 after 13 and 18 s. A timeout was rejected, because the answer would depend on the load. A count of entries would miss large trees and blobs. |
+| The inflation before a `Range` continued after its client had left: 11 to 12 s of CPU time for 12 requests for the last byte of 417 MB. | The response owns a cancellation guard: 0.4 to 0.6 s. Both are totals of eight nodes. |
+| The `tar` crate rejected a long path whose first 100 bytes end with `/..`, or whose first byte is not UTF-8. | Pax headers, as in Git |
+
 ## Not done
 
+- The cost underestimates patterns with several wildcards. With 1,000 of them, an archive of repeated directories runs for over 90 s before its 422, unless its client leaves.
 - Each page of a range walks to its branch points: a median of 79 ms, and at most 450 ms, for ranges of up to 3,000 commits of Git's history. A stored graph would shorten that.
 - The log of a rarely changed path reads a tree per commit: 0.4 to 0.6 s in Git's history, where Git takes 0.5 to 1.0 s without Bloom filters.
