@@ -85,6 +85,8 @@ fn agrees_with_git_on_random_histories_with_any_commit_times() {
             }
             ancestor_count += usize::from(right_set.contains(&left));
 
+            // A new graph has no node that an earlier query has loaded.
+            graph = CommitGraph::new(repository.get_reader());
             let mut bases = graph.find_merge_bases(&left, &right).unwrap();
             bases.sort();
             assert_eq!(
@@ -98,6 +100,7 @@ fn agrees_with_git_on_random_histories_with_any_commit_times() {
             for (excluded, expected) in
                 [(&[left, other][..], &difference - &other_set), (&[left], difference), (&[], right_set)]
             {
+                graph = CommitGraph::new(repository.get_reader());
                 let mut listed = BTreeSet::new();
                 for oid in graph.list_range(&right, excluded).unwrap() {
                     let parents = graph.list_parents(&oid).unwrap();
