@@ -71,6 +71,8 @@ struct BudgetState {
     waiting_tickets: VecDeque<u64>,
     waiting_read_tickets: VecDeque<u64>,
     next_ticket: u64,
+    /// Whether a task holds the permit of [`Reservation::acquire_overcommit_permit`].
+    is_overcommitted: bool,
 }
 
 impl BudgetState {
@@ -172,6 +174,8 @@ struct ReservationState {
     /// Whether `granted_size` is part of `BudgetState::large_size`.
     is_large: bool,
     small_task_permit: Option<Box<dyn Send>>,
+    skips_admission_queue: bool,
+    has_overcommit_permit: bool,
 }
 
 /// The largest size of one data structure that has been charged.
@@ -202,6 +206,24 @@ impl Reservation {
     pub(crate) fn reserve_headroom(&self) -> Result<()> {
         let headroom = (self.budget.capacity / HEADROOM_DIVISOR).max(MIN_HEADROOM_SIZE);
         self.grow_share(self.charged_size.load(Relaxed) + headroom, false)
+    }
+
+    /// Runs `step` without a wait for memory. Its charges are cancelled if it fails, so that it can be repeated.
+    pub(crate) fn try_step<T>(&self, step: impl FnOnce() -> Result<T>) -> Result<T> {
+        let counters =
+            [&self.charged_size, &self.object_buffers.0].map(|counter| (counter, counter.load(Relaxed)));
+        self.state.lock().skips_admission_queue = true;
+        let result = step();
+        self.state.lock().skips_admission_queue = false;
+        result.inspect_err(|_| counters.iter().for_each(|(counter, size)| counter.store(*size, Relaxed)))
+    }
+
+    /// Lets this task exceed the budget until its end. Returns false if another task has that permit.
+    pub(crate) fn acquire_overcommit_permit(&self) -> bool {
+        let mut own_state = self.state.lock();
+        own_state.has_overcommit_permit |=
+            !std::mem::replace(&mut self.budget.state.lock().is_overcommitted, true);
+        own_state.has_overcommit_permit
     }
 
     /// Charges bytes whose lifetime a client controls.
@@ -270,6 +292,7 @@ impl Reservation {
         let mut state = budget.state.lock();
         let needs_admission =
             matches!(self.policy, ShortagePolicy::WaitOrFail | ShortagePolicy::WaitOrExceed)
+                && !own_state.skips_admission_queue
                 && (old_size..new_size).contains(&max_small_size);
         let is_admitted = !needs_admission || budget.wait_for_admission(&mut state, new_size, self.is_read);
         let other_small_read_size =
@@ -286,7 +309,7 @@ impl Reservation {
         let other_read_size = state.read_size - if self.is_read && own_state.is_large { old_size } else { 0 };
         let is_large_read = self.is_read && is_large;
         let has_room = other_size + new_size <= limit && !(is_large_read && other_read_size > capacity / 2);
-        if !(may_exceed || is_admitted && has_room) {
+        if !(may_exceed || own_state.has_overcommit_permit || is_admitted && has_room) {
             return Err(Error::MemoryShortage { capacity });
         }
         state.read_size = other_read_size + if is_large_read { new_size } else { 0 };
@@ -307,6 +330,9 @@ impl Drop for Reservation {
             *state.select_total(is_large) -= size;
             state.read_size -= if self.is_read && is_large { size } else { 0 };
             state.small_read_size -= if self.is_read && !is_large { size } else { 0 };
+        }
+        if self.state.get_mut().has_overcommit_permit {
+            self.budget.state.lock().is_overcommitted = false;
         }
         if is_large {
             self.budget.state_change.notify_all();

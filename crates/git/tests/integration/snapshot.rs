@@ -83,6 +83,16 @@ impl Fixture {
 
     /// `wants` has one oid per line.
     fn write_response(&self, wants: &str, filter: Option<&str>, output: &mut dyn Write) -> Result<()> {
+        self.write_with_reader(self.repository.get_reader(), wants, filter, output)
+    }
+
+    fn write_with_reader(
+        &self,
+        reader: ObjectReader<'_>,
+        wants: &str,
+        filter: Option<&str>,
+        output: &mut dyn Write,
+    ) -> Result<()> {
         let mut body = Vec::new();
         for (index, oid) in wants.lines().enumerate() {
             let capabilities = if index == 0 { " ofs-delta include-tag filter" } else { "" };
@@ -91,7 +101,6 @@ impl Fixture {
         encode_line(&mut body, "deepen 1");
         filter.inspect(|filter| encode_line(&mut body, format_args!("filter {filter}")));
         body.extend_from_slice(b"00000009done\n");
-        let reader = self.repository.get_reader();
         let Request::Fetch(request) = parse_request(ProtocolVersion::V0, reader.get_object_format(), &body)?
         else {
             panic!("the request for wants={wants} is no fetch");
@@ -435,4 +444,47 @@ fn sends_exact_packs_during_erasures() {
     });
     fixture.repository.cache.remove_repository(CacheKey(1)).unwrap();
     assert_eq!(fixture.list_snapshot_files().len(), 0);
+}
+
+/// Passes the number of each keepalive to `callback`.
+struct KeepaliveOutput<F> {
+    bytes: Vec<u8>,
+    keepalive_count: usize,
+    callback: F,
+}
+
+impl<F: FnMut(usize) -> io::Result<()>> Write for KeepaliveOutput<F> {
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        self.bytes.write(data)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.keepalive_count += 1;
+        (self.callback)(self.keepalive_count)
+    }
+}
+
+#[test]
+fn completes_started_clones_one_at_a_time_with_an_exhausted_budget() {
+    let (fixture, budget) = (create_linear_history(1), MemoryBudget::new(64 << 20));
+    let other_task = budget.create_reservation(ShortagePolicy::Exceed);
+    other_task.charge_bytes(64 << 20).unwrap();
+    let wants = fixture.origin.run_git("rev-parse c0");
+    let run_clone = |callback: &mut dyn FnMut(usize) -> io::Result<()>| {
+        fixture.repository.cache.remove_idle_snapshots(Duration::ZERO);
+        let reservation = budget.create_read_reservation(ShortagePolicy::WaitOrFail);
+        let mut output = KeepaliveOutput { bytes: Vec::new(), keepalive_count: 0, callback };
+        let reader = fixture.repository.get_reader().with_reservation(&reservation);
+        fixture.write_with_reader(reader, &wants, None, &mut output)?;
+        fixture.check_response(&wants, None, &output.bytes);
+        Result::Ok(reservation)
+    };
+    assert!(matches!(run_clone(&mut |_| Err(io::ErrorKind::BrokenPipe.into())), Err(Error::Io(_))));
+    let mut first_clone = Some(run_clone(&mut |_| Ok(())).unwrap());
+    run_clone(&mut |keepalive_count| {
+        first_clone.take_if(|_| keepalive_count == 2);
+        Ok(())
+    })
+    .unwrap();
+    assert!(first_clone.is_none(), "two clones have exceeded the budget at once");
 }

@@ -203,7 +203,8 @@ async fn generate_response(
             .start_output_task(repository.get_id(), call.request_id.as_str(), write_response)
             .await?
     };
-    match lacks_want {
+    // A depth-1 clone walks no history, and starts its response once it is admitted.
+    match lacks_want || request.is_depth_one_clone() {
         // The caller must get the error, however late, because a peer may have the object.
         true => Ok(build_response(StatusCode::OK, RESULT_TYPE, body.await?)),
         false => wait_with_keepalives(body, request, &call.head.headers, call.request_id).await,

@@ -10,6 +10,7 @@ mod compaction;
 mod file;
 mod index;
 mod selection;
+mod shortage;
 mod update;
 
 pub(crate) use cache::SnapshotCache;
@@ -17,6 +18,7 @@ pub use cache::SnapshotOptions;
 use file::{Snapshot, SnapshotKey};
 use refquorum_types::ObjectId;
 use selection::Selection;
+use shortage::retry_on_shortage;
 use update::MissingObjects;
 
 use super::writer::{EntryFormat, PackOutput, WAITING_KEEPALIVE_INTERVAL, write_entries};
@@ -44,7 +46,9 @@ pub(super) fn write_snapshot_pack(
     let Some(selection) = select_objects(cache, reader, specification, &mut output)? else {
         return Ok(false);
     };
-    let list = list_objects(reader, specification, Some(&selection), &mut || output.keep_alive())?;
+    let list = retry_on_shortage(reader, &mut output, |output| {
+        list_objects(reader, specification, Some(&selection), &mut || output.keep_alive())
+    })?;
     output.write_bytes(&encode_pack_header((list.objects.len() + selection.count_objects()) as u32))?;
     // The commit comes first, as in Git's packs. No listed object has a delta base in the selection.
     write_entries(reader, &list, &specification.options, EntryFormat::Git, &mut output)?;
@@ -96,6 +100,16 @@ fn select_tree<'a>(
     if cache.find_snapshot(key).is_none() && update::is_small_tree(cache, reader, tree, output)? {
         return Ok(None);
     }
+    retry_on_shortage(reader, output, |output| select_large_tree(cache, reader, key, tree, output))
+}
+
+fn select_large_tree<'a>(
+    cache: &SnapshotCache,
+    reader: &ObjectReader<'a>,
+    key: SnapshotKey,
+    tree: ObjectId,
+    output: &mut PackOutput<'_>,
+) -> Result<Option<Selection<'a>>> {
     for _ in 0..MAX_ATTEMPT_COUNT {
         let Some(snapshot) = cache.open_snapshot(key) else { break };
         let root = match add_tree(cache, reader, &snapshot, tree, output) {

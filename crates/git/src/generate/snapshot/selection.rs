@@ -7,6 +7,7 @@ use refquorum_types::ObjectId;
 
 use super::file::{MAX_ROWS_PER_READ, READ_SIZE, Snapshot};
 use super::index::{Row, RowSet};
+use super::shortage::retry_on_shortage;
 use crate::generate::PackPrefix;
 use crate::generate::entries::load_whole_entry;
 use crate::generate::writer::PackOutput;
@@ -58,7 +59,7 @@ impl<'a> Selection<'a> {
         let entry = reader.get_entry(oid)?;
         output.write_entry_header(EntryType::Whole(entry.header.kind), entry.header.size);
         if entry.header.delta.is_some() {
-            let whole_entry = load_whole_entry(&reader, oid)?;
+            let whole_entry = retry_on_shortage(&reader, output, |_| load_whole_entry(&reader, oid))?;
             output.write_bytes(whole_entry.stream.as_ref().expect("an encoded whole entry has a stream"))
         } else if entry.header.compressed_size <= READ_SIZE as u64 {
             output.write_bytes(&reader.read_stream(&entry)?)

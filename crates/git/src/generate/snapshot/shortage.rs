@@ -1,0 +1,29 @@
+//! Keeps a clone from being refused for memory once its response has started.
+
+use std::time::Duration;
+
+use crate::generate::writer::PackOutput;
+use crate::{Error, ObjectReader, Result};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Repeats `step` until its memory fits. The caller holds no lock, and one waiting clone at a time exceeds the budget,
+/// so the waiting clones cannot block each other.
+pub(super) fn retry_on_shortage<T>(
+    reader: &ObjectReader<'_>,
+    output: &mut PackOutput<'_>,
+    mut step: impl FnMut(&mut PackOutput<'_>) -> Result<T>,
+) -> Result<T> {
+    let Some(reservation) = reader.reservation else { return step(output) };
+    loop {
+        match reservation.try_step(|| step(output)) {
+            Err(Error::MemoryShortage { .. }) => {}
+            result => return result,
+        }
+        // If the response has not started and its buffers do not fit, this refuses it with an HTTP status.
+        output.send_keepalive()?;
+        if !reservation.acquire_overcommit_permit() {
+            std::thread::sleep(RETRY_INTERVAL);
+        }
+    }
+}
