@@ -273,8 +273,8 @@ fn copies_the_blobs_of_a_sparse_checkout() {
     assert_eq!(fixture.check_clone(&names, BLOBLESS).0, 105);
 }
 
-#[test]
-fn keeps_each_delta_between_similar_files_until_its_base_is_deleted() {
+/// Branch `c0` has 400 nearly identical files. Each of `c1` to `c15` deletes 20 of them.
+fn create_similar_files() -> Fixture {
     let text = generate_text(0, 100);
     let format_commit = |index: u64| match index {
         0 => (0..400)
@@ -282,14 +282,34 @@ fn keeps_each_delta_between_similar_files_until_its_base_is_deleted() {
             .collect(),
         _ => format!("from refs/heads/c{}\nD {}\n", index - 1, index - 1),
     };
-    let fixture = import_commits(SHA1, (0..16).map(format_commit));
-    let (_, size_ratio) = fixture.check_clone("c0", None);
-    assert!(size_ratio <= 1.2, "size_ratio={size_ratio}");
-    for name in (1..16).map(|index| format!("c{index}")) {
-        fixture.check_clone(&name, None);
-        // A compaction has replaced the deltas that lack their base.
-        assert!(fixture.check_clone(&name, None).0 < 20, "name={name}");
+    import_commits(SHA1, (0..16).map(format_commit))
+}
+
+#[test]
+fn replaces_the_deleted_bases_of_deltas_between_similar_files() {
+    let mut fixture = create_similar_files();
+    for keeps_snapshot in [true, false] {
+        for name in (0..16).map(|index| format!("c{index}")) {
+            if !keeps_snapshot {
+                fixture.reset_cache(|_| {});
+            }
+            let (_, size_ratio) = fixture.check_clone(&name, None);
+            println!("keeps_snapshot={keeps_snapshot}, name={name}, size_ratio={size_ratio}");
+            assert!(size_ratio <= 1.2);
+            assert!(fixture.check_clone(&name, None).0 < 20);
+        }
     }
+}
+
+#[test]
+fn creates_deltas_between_similar_files_that_are_stored_whole() {
+    let mut fixture = create_similar_files();
+    let pack = fixture.origin.pipe_git("pack-objects -q --all --no-reuse-delta --window=0 --stdout", b"");
+    fixture.repository = Repository::new(SHA1);
+    fixture.repository.store_pack(pack).unwrap();
+    fixture.reset_cache(|_| {});
+    let (_, size_ratio) = fixture.check_clone("c1", None);
+    assert!(size_ratio <= 1.2, "size_ratio={size_ratio}");
 }
 
 #[test]

@@ -3,15 +3,15 @@
 use std::io::{self, Write};
 use std::sync::atomic::Ordering::SeqCst;
 
-use gix_zlib::Compression;
+use foldhash::HashMap;
 use refquorum_types::ObjectId;
 
 use super::SnapshotCache;
 use super::file::{Snapshot, compute_checksum};
-use super::index::{BYTES_PER_LINK, BYTES_PER_ROW, Extent};
+use super::index::{BYTES_PER_LINK, BYTES_PER_ROW, BYTES_PER_TABLE_ITEM, Extent, MAX_NEW_BASE_DEPTH};
+use super::similarity::MinHash;
 use crate::pack::{EntryType, encode_entry_header};
-use crate::zlib::deflate_bytes;
-use crate::{BYTES_PER_OID, Object, OidSet};
+use crate::{BYTES_PER_OID, OidMap};
 
 /// The memory of the entries of one write.
 pub(super) const BATCH_SIZE: usize = 64 << 10;
@@ -22,6 +22,18 @@ pub(super) struct NewEntry {
     pub(super) bytes: Vec<u8>,
     pub(super) base: Option<ObjectId>,
     pub(super) links: Vec<ObjectId>,
+    /// Offers the object as a base to later blobs with the same value.
+    pub(super) min_hash: Option<MinHash>,
+}
+
+impl NewEntry {
+    pub(super) fn from_oid(oid: ObjectId) -> Self {
+        Self { oid, bytes: Vec::new(), base: None, links: Vec::new(), min_hash: None }
+    }
+
+    fn compute_index_size(&self) -> usize {
+        BYTES_PER_ROW + BYTES_PER_LINK * self.links.len() + self.min_hash.map_or(0, |_| BYTES_PER_TABLE_ITEM)
+    }
 }
 
 pub(super) fn encode_entry(entry_type: EntryType, size: u64, stream: &[u8]) -> Vec<u8> {
@@ -30,32 +42,48 @@ pub(super) fn encode_entry(entry_type: EntryType, size: u64, stream: &[u8]) -> V
     [&header, stream].concat()
 }
 
-/// Uses the default compression for trees too, because many clones copy the result.
-pub(super) fn compress_object(object: &Object) -> Vec<u8> {
-    let stream = deflate_bytes(&object.data, Compression::DEFAULT);
-    encode_entry(EntryType::Whole(object.kind), object.data.len() as u64, &stream)
-}
-
 pub(super) struct Appender<'a> {
     cache: &'a SnapshotCache,
     snapshot: &'a Snapshot,
     batch: Vec<NewEntry>,
-    batch_oids: OidSet,
+    /// The delta depth of each object of `batch`.
+    batch_depths: OidMap<u8>,
+    batch_bases: HashMap<MinHash, ObjectId>,
     batch_size: usize,
 }
 
 impl<'a> Appender<'a> {
     pub(super) fn new(cache: &'a SnapshotCache, snapshot: &'a Snapshot) -> Self {
-        Self { cache, snapshot, batch: Vec::new(), batch_oids: OidSet::default(), batch_size: 0 }
+        let (batch, batch_depths, batch_bases, batch_size) = Default::default();
+        Self { cache, snapshot, batch, batch_depths, batch_bases, batch_size }
     }
 
     pub(super) fn has_object(&self, oid: &ObjectId) -> bool {
-        self.batch_oids.contains(oid) || self.snapshot.find_row(oid).is_some()
+        self.find_depth(oid).is_some()
+    }
+
+    fn find_depth(&self, oid: &ObjectId) -> Option<u8> {
+        self.batch_depths.get(oid).copied().or_else(|| {
+            let index = self.snapshot.index.read();
+            Some(index.get_row(index.find_row(oid)?).depth)
+        })
+    }
+
+    pub(super) fn find_similar_blob(&self, min_hash: MinHash) -> Option<ObjectId> {
+        self.batch_bases
+            .get(&min_hash)
+            .copied()
+            .or_else(|| self.snapshot.index.read().find_similar_blob(min_hash))
     }
 
     /// [`Self::has_object`] must hold for the base and the links of `entry`.
     pub(super) fn add_entry(&mut self, entry: NewEntry) -> io::Result<()> {
-        if self.batch_oids.insert(entry.oid) {
+        if !self.batch_depths.contains_key(&entry.oid) {
+            let depth =
+                entry.base.and_then(|base| self.find_depth(&base)).map_or(0, |depth| depth.saturating_add(1));
+            self.batch_depths.insert(entry.oid, depth);
+            self.batch_bases
+                .extend(entry.min_hash.filter(|_| depth <= MAX_NEW_BASE_DEPTH).map(|hash| (hash, entry.oid)));
             self.batch_size +=
                 size_of::<NewEntry>() + BYTES_PER_OID + entry.bytes.len() + size_of_val(&entry.links[..]);
             self.batch.push(entry);
@@ -69,23 +97,23 @@ impl<'a> Appender<'a> {
             return Ok(());
         }
         let (snapshot, mut batch) = (self.snapshot, std::mem::take(&mut self.batch));
-        self.batch_oids.clear();
+        self.batch_depths.clear();
+        self.batch_bases.clear();
         self.batch_size = 0;
         let _guard = snapshot.append_lock.lock();
         snapshot.check_open()?;
         batch.retain(|entry| snapshot.find_row(&entry.oid).is_none());
         let bytes = batch.iter().map(|entry| &entry.bytes[..]).collect::<Vec<_>>().concat();
-        let memory_size: usize =
-            batch.iter().map(|entry| BYTES_PER_ROW + BYTES_PER_LINK * entry.links.len()).sum();
+        let memory_size: usize = batch.iter().map(NewEntry::compute_index_size).sum();
         let mut offset = snapshot.file_size.load(SeqCst);
         self.cache
             .reserve_capacity(snapshot, bytes.len() as u64, memory_size as u64)
             .and_then(|()| self.cache.options.space_check.wrap_writer(&snapshot.file).write_all(&bytes))
             .inspect_err(|_| self.cache.close_unwritable(snapshot))?;
         let mut index = snapshot.index.write();
-        for NewEntry { oid, bytes, base, links } in &batch {
+        for NewEntry { oid, bytes, base, links, min_hash } in &batch {
             let extent = Extent { offset, length: bytes.len() as u32, checksum: compute_checksum(bytes) };
-            index.add_row(*oid, extent, *base, links);
+            index.add_row(*oid, extent, *base, links, *min_hash);
             offset = extent.get_end();
         }
         Ok(())

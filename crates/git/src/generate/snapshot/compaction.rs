@@ -3,9 +3,10 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use super::SnapshotCache;
-use super::appender::{Appender, NewEntry, compress_object};
+use super::appender::{Appender, NewEntry};
 use super::file::Snapshot;
 use super::selection::Selection;
+use super::similarity::encode_object;
 use crate::Result;
 
 /// Reading an object from the object store costs a clone about as much as skipping this many bytes.
@@ -25,6 +26,7 @@ pub(super) fn compact_if_due(cache: &SnapshotCache, selection: &Selection<'_>) {
     if let Some(target) = cache.create_replacement(source)
         && copy_recent_trees(cache, selection, &target).is_ok()
     {
+        *target.bulk_lock.lock() = Some(target.file_size.load(SeqCst));
         cache.publish_replacement(source, &target);
     }
 }
@@ -37,17 +39,25 @@ fn copy_recent_trees(cache: &SnapshotCache, selection: &Selection<'_>, target: &
     source.visit_entries(&rows, |row_index, row, bytes| {
         let index = source.index.read();
         let get_oid = |row_index: u32| index.get_row(row_index).oid;
+        let is_selected = selection.rows.has_row(row_index);
         let mut entry = NewEntry {
             oid: row.oid,
             bytes: bytes.unwrap_or_default().to_vec(),
             base: row.get_base().map(get_oid),
             links: index.get_links(row).iter().copied().map(get_oid).collect(),
+            min_hash: row.min_hash.filter(|_| is_selected),
         };
         drop(index);
-        if selection.rows.has_row(row_index)
-            && row.get_base().is_some_and(|base| !selection.rows.has_row(base))
-        {
-            (entry.bytes, entry.base) = (compress_object(&selection.reader.load_object(&row.oid)?), None);
+        if is_selected && row.get_base().is_some_and(|base| !selection.rows.has_row(base)) {
+            let (reader, is_in_tree) = (&selection.reader, |oid: &_| selection.is_selected(oid));
+            let encoded = encode_object(
+                reader,
+                &appender,
+                (row.oid, &reader.load_object(&row.oid)?),
+                None,
+                is_in_tree,
+            )?;
+            entry = NewEntry { links: entry.links, ..encoded };
         }
         Ok(appender.add_entry(entry)?)
     })?;

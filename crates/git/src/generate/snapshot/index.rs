@@ -8,11 +8,16 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use refquorum_types::ObjectId;
 
+use super::similarity::MinHash;
+
 /// A compaction retains this many of the most recently cloned trees.
 const MAX_ROOT_COUNT: usize = 16;
 /// The memory of a row and of a link, with the hash table and the spare capacity of [`push_item`].
-pub(super) const BYTES_PER_ROW: usize = size_of::<Row>() * 9 / 8 + 12;
+pub(super) const BYTES_PER_ROW: usize = size_of::<Row>() * 9 / 8 + BYTES_PER_TABLE_ITEM;
 pub(super) const BYTES_PER_LINK: usize = 5;
+pub(super) const BYTES_PER_TABLE_ITEM: usize = 12;
+/// A deeper delta is not the base of a new one, because stored deltas may extend the chain.
+pub(super) const MAX_NEW_BASE_DEPTH: u8 = 9;
 
 /// The bytes of one entry in the file.
 #[derive(Clone, Copy)]
@@ -37,6 +42,9 @@ pub(super) struct Row {
     base_number: Option<NonZeroU32>,
     links_start: u32,
     link_count: u32,
+    pub(super) min_hash: Option<MinHash>,
+    /// The length of its delta chain.
+    pub(super) depth: u8,
 }
 
 impl Row {
@@ -51,6 +59,8 @@ pub(super) struct Index {
     rows: Vec<Row>,
     links: Vec<u32>,
     rows_by_oid: HashTable<u32>,
+    /// The newest row with each value that is not deeper than [`MAX_NEW_BASE_DEPTH`].
+    rows_by_min_hash: HashTable<u32>,
     hasher: RandomState,
     /// The rows of the most recently cloned trees, oldest first.
     pub(super) roots: VecDeque<u32>,
@@ -69,6 +79,14 @@ impl Index {
         self.rows_by_oid.find(self.hasher.hash_one(oid), |index| self.get_row(*index).oid == *oid).copied()
     }
 
+    pub(super) fn find_similar_blob(&self, min_hash: MinHash) -> Option<ObjectId> {
+        let key = Some(min_hash);
+        let index = self
+            .rows_by_min_hash
+            .find(self.hasher.hash_one(key), |index| self.get_row(*index).min_hash == key)?;
+        Some(self.get_row(*index).oid)
+    }
+
     pub(super) fn get_row(&self, index: u32) -> &Row {
         &self.rows[index as usize]
     }
@@ -84,6 +102,7 @@ impl Index {
         extent: Extent,
         base: Option<ObjectId>,
         links: &[ObjectId],
+        min_hash: Option<MinHash>,
     ) {
         let (links_start, link_count) = (self.links.len() as u32, links.len() as u32);
         for link in links {
@@ -92,7 +111,18 @@ impl Index {
         }
         let base_index = base.map(|base| self.find_row(&base).expect("a delta is appended after its base"));
         let base_number = base_index.and_then(|index| NonZeroU32::new(index + 1));
-        push_item(&mut self.rows, Row { oid, extent, base_number, links_start, link_count });
+        let depth = base_index.map_or(0, |index| self.get_row(index).depth.saturating_add(1));
+        push_item(&mut self.rows, Row { oid, extent, base_number, links_start, link_count, min_hash, depth });
+        if min_hash.is_some() && depth <= MAX_NEW_BASE_DEPTH {
+            let get_key = |index: &u32| self.rows[*index as usize].min_hash;
+            let hash_row = |index: &u32| self.hasher.hash_one(get_key(index));
+            let slot = self.rows_by_min_hash.entry(
+                self.hasher.hash_one(min_hash),
+                |index| get_key(index) == min_hash,
+                hash_row,
+            );
+            slot.insert(self.rows.len() as u32 - 1);
+        }
         let hash_row = |index: &u32| self.hasher.hash_one(self.rows[*index as usize].oid);
         self.rows_by_oid.insert_unique(self.hasher.hash_one(oid), self.rows.len() as u32 - 1, hash_row);
     }

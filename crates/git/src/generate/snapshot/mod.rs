@@ -11,6 +11,7 @@ mod file;
 mod index;
 mod selection;
 mod shortage;
+mod similarity;
 mod update;
 
 pub(crate) use cache::SnapshotCache;

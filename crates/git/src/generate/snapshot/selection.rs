@@ -53,6 +53,10 @@ impl<'a> Selection<'a> {
         Ok(Self { reader: *reader, snapshot, rows, row_count, base_rows, unusable_delta_count })
     }
 
+    pub(super) fn is_selected(&self, oid: &ObjectId) -> bool {
+        self.snapshot.find_row(oid).is_some_and(|row_index| self.rows.has_row(row_index))
+    }
+
     fn write_from_store(&self, oid: &ObjectId, output: &mut PackOutput<'_>) -> Result<()> {
         // The next clone needs the same objects, unless this snapshot is being replaced.
         let reader = ObjectReader { caches_entries: !self.snapshot.is_retired(), ..self.reader };
@@ -75,7 +79,7 @@ impl PackPrefix for Selection<'_> {
     }
 
     fn has_object(&self, oid: &ObjectId) -> Result<bool> {
-        Ok(self.snapshot.find_row(oid).is_some_and(|row_index| self.rows.has_row(row_index)))
+        Ok(self.is_selected(oid))
     }
 
     fn copy_entries(&self, output: &mut PackOutput<'_>) -> Result<()> {

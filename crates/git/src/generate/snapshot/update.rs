@@ -6,15 +6,17 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use refquorum_types::ObjectId;
 
-use super::appender::{Appender, BATCH_SIZE, NewEntry, compress_object, encode_entry};
+use super::appender::{Appender, BATCH_SIZE, NewEntry, encode_entry};
 use super::file::Snapshot;
 use super::index::RowSet;
+use super::similarity::{COMPARED_SIZES, encode_object};
 use super::{MAX_CONCURRENT_UPDATE_COUNT, SnapshotCache};
 use crate::generate::objects::visit_entries;
 use crate::generate::writer::PackOutput;
 use crate::memory::PeakSize;
 use crate::pack::EntryType;
-use crate::{BYTES_PER_OID, Delta, ObjectKind, ObjectReader, OidSet, Result, StoredEntry};
+use crate::zlib::inflate_bytes;
+use crate::{BYTES_PER_OID, Delta, Object, ObjectKind, ObjectReader, OidSet, Result, StoredEntry};
 
 /// The threads that load the blobs of a large update, including the caller's.
 const BULK_THREAD_COUNT: usize = 4;
@@ -154,11 +156,14 @@ impl Update<'_> {
         })
     }
 
+    fn is_in_tree(&self, oid: &ObjectId) -> bool {
+        self.missing.oids.contains(oid)
+            || self.snapshot.find_row(oid).is_some_and(|row| self.reached_rows.has_row(row))
+    }
+
     /// Returns the delta of `entry` if its base is in the cloned tree.
     fn find_usable_delta(&self, entry: &StoredEntry) -> Option<Delta> {
-        let is_reached = |oid| self.snapshot.find_row(oid).is_some_and(|row| self.reached_rows.has_row(row));
-        let delta = entry.header.delta.as_ref().filter(|_| !entry.header.is_short_delta())?;
-        (self.missing.oids.contains(&delta.base) || is_reached(&delta.base)).then_some(*delta)
+        entry.header.delta.filter(|delta| !entry.header.is_short_delta() && self.is_in_tree(&delta.base))
     }
 
     /// Appends `oid` after its usable delta bases.
@@ -196,28 +201,31 @@ impl Update<'_> {
         // Earlier versions of the object would only evict reusable objects.
         let (reader, header) = (ObjectReader { caches_delta_results: false, ..self.reader }, &entry.header);
         let is_whole_blob = header.delta.is_none() && header.kind == ObjectKind::Blob;
-        let delta = self.find_usable_delta(entry).filter(|delta| appender.has_object(&delta.base));
-        let mut bytes = Vec::new();
-        if !is_whole_blob || header.compressed_size <= MAX_COPIED_STREAM_SIZE {
-            let buffer_size = if is_whole_blob { header.compressed_size } else { header.size };
-            let _guard = (buffer_size > MAX_CONCURRENT_OBJECT_SIZE).then(|| self.large_object_lock.lock());
-            let other_size = buffer_size.min(MAX_CONCURRENT_OBJECT_SIZE) * (self.thread_count as u64 - 1);
-            reader.charge_object(buffer_size + other_size)?;
-            bytes = match delta {
-                Some(Delta { base, size, .. }) => {
-                    encode_entry(EntryType::RefDelta { base }, size, &reader.read_stream(entry)?)
-                }
-                None if is_whole_blob => {
-                    encode_entry(EntryType::Whole(header.kind), header.size, &reader.read_stream(entry)?)
-                }
-                None => compress_object(&reader.resolve_entry(entry)?.object),
-            };
+        if is_whole_blob && header.compressed_size > MAX_COPIED_STREAM_SIZE {
+            return Ok(appender.add_entry(NewEntry::from_oid(entry.oid))?);
         }
-        Ok(appender.add_entry(NewEntry {
-            oid: entry.oid,
-            bytes,
-            base: delta.map(|delta| delta.base),
-            links,
-        })?)
+        let is_copied = is_whole_blob && !COMPARED_SIZES.contains(&header.size);
+        let buffer_size = if is_copied { header.compressed_size } else { header.size };
+        let _guard = (buffer_size > MAX_CONCURRENT_OBJECT_SIZE).then(|| self.large_object_lock.lock());
+        let other_size = buffer_size.min(MAX_CONCURRENT_OBJECT_SIZE) * (self.thread_count as u64 - 1);
+        reader.charge_object(buffer_size + other_size)?;
+        let copy_entry = |entry_type, size, base| -> Result<NewEntry> {
+            let bytes = encode_entry(entry_type, size, &reader.read_stream(entry)?);
+            Ok(NewEntry { bytes, base, ..NewEntry::from_oid(entry.oid) })
+        };
+        let new_entry = match self.find_usable_delta(entry).filter(|delta| appender.has_object(&delta.base)) {
+            Some(Delta { base, size, .. }) => copy_entry(EntryType::RefDelta { base }, size, Some(base))?,
+            None if is_copied => copy_entry(EntryType::Whole(header.kind), header.size, None)?,
+            None => {
+                // The object cache gets no whole blob, and `resolve_entry` reports an invalid stream.
+                let stream = is_whole_blob.then(|| reader.read_stream(entry)).transpose()?;
+                let object = match stream.as_ref().and_then(|stream| inflate_bytes(stream, header.size)) {
+                    Some((data, _)) => Object { kind: header.kind, data: data.into() },
+                    None => reader.resolve_entry(entry)?.object,
+                };
+                encode_object(&reader, appender, (entry.oid, &object), stream, |oid| self.is_in_tree(oid))?
+            }
+        };
+        Ok(appender.add_entry(NewEntry { links, ..new_entry })?)
     }
 }
