@@ -9,6 +9,7 @@ mod cache;
 mod compaction;
 mod file;
 mod index;
+mod parallel;
 mod selection;
 mod shortage;
 mod similarity;
@@ -150,6 +151,7 @@ fn add_tree(
             }
         }
         snapshot.check_open()?;
+        parallel::prefetch_trees(reader, snapshot, tree, output)?;
         max_count = usize::MAX;
     }
 }

@@ -1,14 +1,12 @@
 //! Lists and appends the objects of a tree that a snapshot lacks.
 
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
-
 use parking_lot::Mutex;
 use refquorum_types::ObjectId;
 
 use super::appender::{Appender, BATCH_SIZE, NewEntry, encode_entry};
 use super::file::Snapshot;
 use super::index::RowSet;
+use super::parallel::{count_threads, run_tasks};
 use super::similarity::{COMPARED_SIZES, encode_object};
 use super::{MAX_CONCURRENT_UPDATE_COUNT, SnapshotCache};
 use crate::generate::objects::visit_entries;
@@ -18,11 +16,8 @@ use crate::pack::EntryType;
 use crate::zlib::inflate_bytes;
 use crate::{BYTES_PER_OID, Delta, Object, ObjectKind, ObjectReader, OidSet, Result, StoredEntry};
 
-/// The threads that load the blobs of a large update, including the caller's.
-const BULK_THREAD_COUNT: usize = 4;
 /// Only one thread of an update at a time loads a larger object.
 const MAX_CONCURRENT_OBJECT_SIZE: u64 = 1 << 20;
-const BLOBS_PER_TASK: usize = 256;
 /// A larger blob that is stored whole is not copied to the snapshot, because its lookup costs little per byte.
 const MAX_COPIED_STREAM_SIZE: u64 = 128 << 10;
 
@@ -103,7 +98,7 @@ impl MissingObjects {
         if self.trees.is_empty() {
             return Ok(());
         }
-        let thread_count = if self.blobs.len() > MAX_CONCURRENT_UPDATE_COUNT { BULK_THREAD_COUNT } else { 1 };
+        let thread_count = count_threads(&self.blobs);
         reader.charge_bytes(2 * BATCH_SIZE * thread_count)?;
         let reached_rows = snapshot.index.read().mark_reachable(&self.linked_rows, false);
         let update = Update {
@@ -138,21 +133,11 @@ struct Update<'a> {
 
 impl Update<'_> {
     fn append_blobs(&self, output: &mut PackOutput<'_>) -> Result<()> {
-        let (blobs, next_task) = (&self.missing.blobs, AtomicUsize::new(0));
-        let run_tasks = |keep_alive: &mut dyn FnMut() -> Result<()>| -> Result<()> {
+        run_tasks(&self.missing.blobs, output, |oids, keep_alive| {
             let mut appender = Appender::new(self.cache, self.snapshot);
-            while let Some(oids) = blobs.chunks(BLOBS_PER_TASK).nth(next_task.fetch_add(1, Relaxed)) {
-                oids.iter()
-                    .try_for_each(|oid| self.append_blob(&mut appender, *oid).and_then(|()| keep_alive()))
-                    .inspect_err(|_| next_task.store(blobs.len(), Relaxed))?;
-            }
+            oids.iter()
+                .try_for_each(|oid| self.append_blob(&mut appender, *oid).and_then(|()| keep_alive()))?;
             Ok(appender.flush_batch()?)
-        };
-        std::thread::scope(|scope| {
-            let threads: Vec<_> =
-                (1..self.thread_count).map(|_| scope.spawn(|| run_tasks(&mut || Ok(())))).collect();
-            run_tasks(&mut || output.keep_alive())?;
-            threads.into_iter().try_for_each(|thread| thread.join().expect("loading a blob does not panic"))
         })
     }
 
