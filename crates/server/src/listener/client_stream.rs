@@ -77,6 +77,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientStream<'_, S> {
     ) -> Poll<io::Result<usize>> {
         self.state.record_write();
         self.poll_with_timeout(context, |stream, context| stream.poll_write(context, data))
+            .map_ok(|length| self.state.count_written_bytes(length))
     }
 
     fn poll_write_vectored(
@@ -86,6 +87,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientStream<'_, S> {
     ) -> Poll<io::Result<usize>> {
         self.state.record_write();
         self.poll_with_timeout(context, |stream, context| stream.poll_write_vectored(context, slices))
+            .map_ok(|length| self.state.count_written_bytes(length))
     }
 
     fn is_write_vectored(&self) -> bool {
