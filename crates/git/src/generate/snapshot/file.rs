@@ -8,7 +8,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::{Mutex, RwLock};
 use refquorum_types::ObjectId;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::index::{Index, Row, RowSet};
 use crate::{CacheKey, Result};
@@ -43,7 +42,7 @@ pub(super) struct Snapshot {
 }
 
 pub(super) fn compute_checksum(entry: &[u8]) -> u32 {
-    xxh3_64(entry) as u32
+    crc32fast::hash(entry)
 }
 
 impl Snapshot {
