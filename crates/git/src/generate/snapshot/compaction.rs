@@ -13,22 +13,22 @@ use crate::Result;
 const UNUSABLE_DELTA_WEIGHT: u64 = 32 << 10;
 
 /// Compacts the snapshot of `selection` if it has grown by half, so that the cost per appended byte is constant.
-pub(super) fn compact_if_due(cache: &SnapshotCache, selection: &Selection<'_>) {
+/// Returns the replacement.
+pub(super) fn compact_if_due(cache: &SnapshotCache, selection: &Selection<'_>) -> Option<Arc<Snapshot>> {
     let source = &*selection.snapshot;
-    let Some(mut compacted_size) = source.bulk_lock.try_lock() else { return };
+    let mut compacted_size = source.bulk_lock.try_lock()?;
     let size = source.file_size.load(SeqCst) + UNUSABLE_DELTA_WEIGHT * selection.unusable_delta_count as u64;
     if size <= *compacted_size.get_or_insert(size) * 3 / 2 {
-        return;
+        return None;
     }
     // After a failure, `source` stays in use, and the next attempt needs further growth.
     *compacted_size = Some(size);
     let _guard = source.append_lock.lock();
-    if let Some(target) = cache.create_replacement(source)
-        && copy_recent_trees(cache, selection, &target).is_ok()
-    {
-        *target.bulk_lock.lock() = Some(target.file_size.load(SeqCst));
-        cache.publish_replacement(source, &target);
-    }
+    let target = cache.create_replacement(source)?;
+    copy_recent_trees(cache, selection, &target).ok()?;
+    *target.bulk_lock.lock() = Some(target.file_size.load(SeqCst));
+    cache.publish_replacement(source, &target);
+    Some(target)
 }
 
 fn copy_recent_trees(cache: &SnapshotCache, selection: &Selection<'_>, target: &Snapshot) -> Result<()> {

@@ -120,7 +120,11 @@ fn select_large_tree<'a>(
         };
         snapshot.index.write().record_root(root);
         let selection = Selection::from_roots(reader, snapshot, &[root])?;
-        compaction::compact_if_due(cache, &selection);
+        if let Some(replacement) = compaction::compact_if_due(cache, &selection)
+            && let Some(root) = replacement.find_row(&tree)
+        {
+            return Selection::from_roots(reader, replacement, &[root]).map(Some);
+        }
         return Ok(Some(selection));
     }
     Ok(None)
@@ -141,8 +145,12 @@ fn add_tree(
         {
             missing.append_objects(cache, reader, snapshot, output)?;
             return Ok(snapshot.find_row(&tree).expect("the update has appended the tree"));
+        } else if bulk_guard.is_some() {
+            parallel::prefetch_trees(reader, snapshot, tree, output)?;
+            max_count = usize::MAX;
+            continue;
         }
-        // The first keepalive starts the response, after which a refusal cannot be an HTTP status.
+        // The first keepalive starts the response, after which a shortage of memory means a wait.
         reader.reservation.map_or(Ok(()), |reservation| reservation.reserve_headroom())?;
         while bulk_guard.is_none() {
             bulk_guard = snapshot.bulk_lock.try_lock_for(WAITING_KEEPALIVE_INTERVAL);
@@ -151,7 +159,6 @@ fn add_tree(
             }
         }
         snapshot.check_open()?;
-        parallel::prefetch_trees(reader, snapshot, tree, output)?;
-        max_count = usize::MAX;
+        max_count = MAX_CONCURRENT_UPDATE_COUNT;
     }
 }
