@@ -1,5 +1,6 @@
 //! Replaces a snapshot with a copy of the entries of its recently cloned trees.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use super::SnapshotCache;
