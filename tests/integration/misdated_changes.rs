@@ -8,6 +8,17 @@ use crate::harness::*;
 
 const OFFSET_SECONDS: i64 = 15 * 24 * 3600;
 
+/// Also waits for all peer connections, because a clock that is behind by `OFFSET_SECONDS` rejects the certificates.
+fn replace_processes(cluster: &TestCluster) -> [PreloadedNode; NODES.len()] {
+    let nodes = NODES.map(|node_name| PreloadedNode::replace_process(cluster, node_name));
+    for node_name in NODES {
+        wait_until("the node reaches all peers", || {
+            NODES.iter().all(|peer| cluster.read_node_status(node_name, peer)["is_reachable"] == true)
+        });
+    }
+    nodes
+}
+
 /// Shifts all clocks, and waits until `EAST_1` dates its changes by them.
 fn shift_clocks(nodes: &[PreloadedNode], remote: &Remote, offset_seconds: i64) {
     nodes.iter().for_each(|node| node.set_clock_offset(offset_seconds));
@@ -29,7 +40,7 @@ fn create_deleted_value(remote: &Remote) -> String {
 #[test]
 fn erasure_follows_the_ages_of_misdated_changes() {
     let cluster = TestCluster::start_private(&["--set=group_count=1"]);
-    let nodes = NODES.map(|node_name| PreloadedNode::replace_process(&cluster, node_name));
+    let nodes = replace_processes(&cluster);
     for offset_seconds in [-OFFSET_SECONDS, OFFSET_SECONDS] {
         let remote = cluster.create_remote();
         let agent = remote.issue_token(&["refs/*"], 2 * OFFSET_SECONDS as u64);
@@ -52,7 +63,7 @@ fn erasure_follows_the_ages_of_misdated_changes() {
 #[test]
 fn jump_of_all_clocks_expires_no_value_repository_or_receipt() {
     let cluster = TestCluster::start_private(&["--set=group_count=1"]);
-    let nodes = NODES.map(|node_name| PreloadedNode::replace_process(&cluster, node_name));
+    let nodes = replace_processes(&cluster);
     let [remote, deleted_remote] = [(); 2].map(|()| cluster.create_remote());
     let build_request = |name: &str| {
         let mut request = build_file_commit(name, None, name);
