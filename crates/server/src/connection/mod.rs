@@ -20,8 +20,6 @@ const MIN_READER_READ_COUNT: u32 = 4;
 /// A connection that has served another repository becomes hot after this many consecutive hot requests.
 /// One that a load balancer shares among repositories thus rarely takes the others to the hot executors.
 const MIN_HOT_REQUEST_COUNT: u32 = 16;
-/// The rest of a longer response is encrypted and written on the hot workers, where it delays no ordinary request.
-const MAX_ORDINARY_RESPONSE_SIZE: u64 = 4 << 20;
 
 /// What a connection shares with its requests and with the [`ConnectionTable`].
 pub(crate) struct ConnectionState {
@@ -32,8 +30,6 @@ pub(crate) struct ConnectionState {
     opened_at: Instant,
     /// From `opened_at` to the last write.
     last_write_milliseconds: AtomicU64,
-    /// The bytes written since the start of the last request.
-    response_size: AtomicU64,
     pub has_received_request: AtomicBool,
     is_handling_request: AtomicBool,
     pub is_long_poll: AtomicBool,
@@ -52,7 +48,6 @@ impl ConnectionState {
             exceeds_limit,
             opened_at,
             last_write_milliseconds: AtomicU64::new(0),
-            response_size: AtomicU64::new(0),
             has_received_request: AtomicBool::new(false),
             is_handling_request: AtomicBool::new(false),
             is_long_poll: AtomicBool::new(false),
@@ -65,7 +60,6 @@ impl ConnectionState {
 
     pub fn begin_request(&self, is_read: bool) {
         self.has_received_request.store(true, Relaxed);
-        self.response_size.store(0, Relaxed);
         self.is_handling_request.store(true, Relaxed);
         let read_count =
             if is_read { self.consecutive_read_count.load(Relaxed).saturating_add(1) } else { 0 };
@@ -94,9 +88,6 @@ impl ConnectionState {
     }
 
     pub fn select_executor_kind(&self) -> ExecutorKind {
-        if self.response_size.load(Relaxed) > MAX_ORDINARY_RESPONSE_SIZE {
-            return ExecutorKind::HOT_WORKERS;
-        }
         ExecutorKind { is_reader: self.is_reader(), is_hot: self.remaining_hot_count.load(Relaxed) == 0 }
     }
 
@@ -106,11 +97,6 @@ impl ConnectionState {
 
     pub fn record_write(&self) {
         self.last_write_milliseconds.store(self.opened_at.elapsed().as_millis() as u64, Relaxed);
-    }
-
-    pub fn count_written_bytes(&self, byte_count: usize) -> usize {
-        self.response_size.fetch_add(byte_count as u64, Relaxed);
-        byte_count
     }
 
     /// Returns the time since the last response byte, or zero while a handler runs. Received bytes do not
@@ -133,18 +119,6 @@ impl ConnectionState {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn moves_to_the_hot_workers_for_the_rest_of_a_large_response() {
-        let state = ConnectionState::new(Instant::now(), false);
-        for _ in 0..2 {
-            state.begin_request(false);
-            state.count_written_bytes(MAX_ORDINARY_RESPONSE_SIZE as usize);
-            assert_eq!(state.select_executor_kind(), ExecutorKind::WORKERS);
-            state.count_written_bytes(1);
-            assert_eq!(state.select_executor_kind(), ExecutorKind::HOT_WORKERS);
-        }
-    }
 
     #[test]
     fn becomes_hot_at_once_only_if_it_has_served_no_other_request() {

@@ -77,7 +77,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientStream<'_, S> {
     ) -> Poll<io::Result<usize>> {
         self.state.record_write();
         self.poll_with_timeout(context, |stream, context| stream.poll_write(context, data))
-            .map_ok(|length| self.state.count_written_bytes(length))
     }
 
     fn poll_write_vectored(
@@ -87,7 +86,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientStream<'_, S> {
     ) -> Poll<io::Result<usize>> {
         self.state.record_write();
         self.poll_with_timeout(context, |stream, context| stream.poll_write_vectored(context, slices))
-            .map_ok(|length| self.state.count_written_bytes(length))
     }
 
     fn is_write_vectored(&self) -> bool {
