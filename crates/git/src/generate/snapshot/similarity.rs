@@ -15,9 +15,12 @@ use crate::{Object, ObjectKind, ObjectReader, Result};
 /// The sizes of the blobs that are compared.
 pub(super) const COMPARED_SIZES: RangeInclusive<u64> = 128..=1 << 20;
 const WINDOW_LENGTH: usize = 32;
+/// With one partition, most unrelated texts match some other text, and each match costs an attempt.
+const PARTITION_COUNT: usize = 4;
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
-/// Two blobs have the same value with a probability equal to the share of their common windows.
+/// Two blobs have the same value with a probability of about the share of their common windows to the power of
+/// [`PARTITION_COUNT`].
 pub(super) type MinHash = NonZeroU32;
 
 fn compute_min_hash(object: &Object) -> Option<MinHash> {
@@ -30,7 +33,12 @@ fn compute_min_hash(object: &Object) -> Option<MinHash> {
         // The complement keeps a run of zeros from being the minimum of every binary file.
         (first.wrapping_mul(MULTIPLIER).rotate_left(32) ^ !last).wrapping_mul(MULTIPLIER)
     };
-    NonZeroU32::new((object.data.windows(WINDOW_LENGTH).map(hash_window).min()? >> 12) as u32)
+    let mut minima = [u64::MAX; PARTITION_COUNT];
+    for hash in object.data.windows(WINDOW_LENGTH).map(hash_window) {
+        let minimum = &mut minima[(hash >> 32) as usize % PARTITION_COUNT];
+        *minimum = hash.min(*minimum);
+    }
+    NonZeroU32::new(minima.iter().fold(0, |combined, minimum| combined ^ (minimum >> 12) as u32))
 }
 
 /// Encodes `object` as a delta against a similar blob that satisfies `is_in_tree`, or else whole. `whole_stream` is its
