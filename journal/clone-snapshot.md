@@ -93,12 +93,47 @@ the snapshots, collections, erasures, kills and a restored disk. All were exact,
 - The queue admitted 8 clones per 500 ms even if none had started its response, so on a slow node they could take all read task permits of the repository.
 - Below the watermark, which is 750 GB on a disk of 15 TB, no snapshot was written. They now need the reserve and their own capacity.
 
+## Refusals after the HTTP 200
+
+The memory of a clone is known only after its update, which may follow the first keepalive, so it cannot be reserved in the queue. A plain wait
+would deadlock clones that each hold some memory, and letting all exceed the budget has no bound. A clone therefore releases its locks and repeats
+the step, and one at a time may exceed the budget.
+
+## Deltas between similar files
+
+Of 400 nearly identical files, a pack had up to 4.0 times Git's size once their stored bases were deleted. With one attempt per blob against the newest
+blob of the same MinHash, it has 0.44 to 0.56 times that size. Git's sorted window was not built, because an append has no such order.
+
+The wrong guess was that one minimum suffices. Among 300,000 generated texts it caused so many failed attempts that the first build took 14.9 to 16.9
+CPU-seconds and 4.1 s, instead of 4.6 to 6.2 and 2.6 s. With four minima a development build takes 11 and 14 CPU-seconds against 6.5 without the search, on a busy
+machine. These figures include the change from four threads to eight, and nearly every blob was stored whole, so that only the search inflates it.
+
+## What clones do to pushes
+
+`bench --large --commits 1000` over HTTPS for 8 to 10 s, three alternating runs on a 32-core AMD EPYC VM, without endorsements. The burst is ten `curl`
+clones of 231 MB per second, about 480 in each run. All had their full size, and the slowest took 0.74 s. Times are near and in ms.
+
+| measure | 383bd410 | 7bda33f5, which writes responses above 4 MiB on the hot workers |
+| --- | --- | --- |
+| Push p99 without clones | 17.7, 14.5, 14.9 | 16.6, 16.9, 14.9 |
+| Push p99 in the main job | 16.0, 14.5, 14.9 | 16.1, 14.8, 14.3 |
+| Push p99 in the burst | 21.5, 22.5, 24.5 | 19.1, 19.5, 58.9 |
+| Ref read p99 in the main job | 3.7, 3.3, 3.5 | 4.8, 3.4, 3.5 |
+| Ref read p99 in the burst | 7.3, 6.8, 8.3 | 6.5, 6.7, 33.8 |
+| Slowest clone of the main job | 436, 392, 421 | 448, 411, 415 |
+| The node's CPU-seconds per clone of one tip | 0.48, 0.54, 0.47 | 0.50, 0.49, 0.53 |
+| CPU-seconds that the host withheld | 6, 3, 13 | 36, 15, 39 |
+
+The clones of the main job do not change the push p99, and the median is 10 ms with or without them. The earlier 19 to 22 ms came from a busy host and a
+longer history. In a profile of a development build, validation took about 0.3 ms per push, the wide directory included. The move to the hot workers (498e59be) was
+reverted, because its third burst is unexplained. CRC-32 instead of XXH3, also in the last column, gained nothing measurable.
+
 ## Not built
 
-1. **A snapshot does not survive a restart, an erasure or an idle hour, and none is built in the background.** The next clones wait 8 s, or 17 to 19 s with four nodes building on one machine. Trees are read on one thread, which took another 9 s with empty caches.
-2. **There is no delta search, so a pack can exceed 1.2 times Git's size.** With 400 nearly identical files it has 1.005 times that size, but up to 4.0 once many stored bases are deleted (the history of `keeps_each_delta_between_similar_files_until_its_base_is_deleted`). Similar files that were pushed separately stay whole too. Base packs had no search either.
-3. **A refusal can still follow the 200 if the memory budget is exhausted**: after more than 5 s in the budget's own queue, when a waiting clone needs more than its reserved headroom, or when the building clone grows after its first keepalive. The fix is to take the reservation in the clone queue.
-4. The clone queue sends no keepalive for up to 32 s. It also applies to small repositories, and admits only 16 slow clones per second, repository and node.
+1. **A snapshot does not survive a restart, an erasure or an idle hour, and none is built in the background.** The next clones wait with keepalives. The parallel prefetch of trees has not been timed on a long history.
+2. Blobs above 1 MiB, whole blobs above 128 KiB compressed, and trees get no new delta. Loosely similar files are rarely matched.
+3. A clone that falls back to the per-object path after its first keepalive, as on a full disk, can still be refused for memory after the 200.
+4. The clone queue sends no keepalive. It also applies to small repositories, and admits only 16 slow clones per second, repository and node.
 5. A sparse checkout copies blobs only if a clone with blobs has created the snapshot. It still looks up each want, and was not timed.
 6. `blob:limit`, depths above 1, `--no-single-branch` and clients without `ofs-delta` are served per object, like all clones on a nearly full disk.
 7. A clone runs the compaction before its own pack, and other appends wait. A clone of a branch that does not fit discards the snapshot of `main`.
