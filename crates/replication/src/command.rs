@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use refquorum_types::{ObjectId, RefName};
+use refquorum_types::{Actor, ObjectId, RefName};
 
 use crate::name_index::NameMap;
 use crate::{Registers, Transaction, TransactionId, Value, Write};
@@ -37,6 +37,8 @@ pub struct UpdateRequest {
     /// Replaces [`Settings::max_registers_size`](crate::Settings::max_registers_size) for an import. The registers that
     /// no client can remove do not count towards it.
     pub max_import_size: Option<usize>,
+    /// See [`Transaction::actor`].
+    pub actor: Option<Arc<Actor>>,
     /// Opaque bytes that travel with the Accept: the new objects, if they are small.
     pub attachment: Bytes,
     /// See [`Transaction::attached_oids`].
@@ -114,7 +116,11 @@ impl UpdateRequest {
             |command: &Command| Write { name: command.name.clone(), value: command.new.clone() };
         let writes = self.commands.iter().map(build_write).collect();
         let attached_oids = self.attached_oids.clone();
-        Transaction { attached_oids, ..Transaction::new(id, writes, self.removes_descendants, registers) }
+        Transaction {
+            attached_oids,
+            actor: self.actor.clone(),
+            ..Transaction::new(id, writes, self.removes_descendants, registers)
+        }
     }
 
     /// Returns the commands that fail against `registers`, by index. A failure may be reported to a

@@ -1,6 +1,7 @@
 //! Tests of the public API, many of them against the `git` binary.
 
 mod clonability;
+mod commit_graph;
 mod fetch;
 mod fuzz;
 mod ingest;

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use refquorum_git::{ObjectKind, PackData, ShortagePolicy};
+use refquorum_git::{IndexedPack, ObjectKind, PackData, ShortagePolicy};
 use refquorum_replication::{UpdateOutcome, Value};
 use refquorum_storage::{Pin, get_stored_size};
 use refquorum_types::{ClusterVersion, ObjectId, RefTarget};
@@ -14,9 +14,9 @@ use super::Update;
 use super::large_updates::MAX_SMALL_SIZE;
 use super::replicate::list_sorted_oids;
 use super::validate::{MAX_INLINE_UPDATE_COUNT, allows_kind};
-use crate::Result;
 use crate::object_transfer::attachment::{MAX_INLINE_PACK_SIZE, encode_attachment};
 use crate::replica_host::endorsements::Conditions;
+use crate::{MutableSettings, Result};
 
 /// Each endorser looks up the prerequisites under its replica's lock.
 const MAX_PREREQUISITE_COUNT: usize = 32;
@@ -64,7 +64,7 @@ impl Update<'_> {
             return Ok(false);
         }
         let Some(UnstoredObjects { attachment, attached_oids, mut prerequisites, pins: _pins, .. }) =
-            self.validate_in_memory(pack).await
+            self.validate_in_memory(pack, &snapshot.settings).await
         else {
             return Ok(false);
         };
@@ -98,16 +98,20 @@ impl Update<'_> {
         Ok(true)
     }
 
-    /// Checks the pack and the new values, and adds the peeled targets of stored tags.
-    async fn validate_in_memory(&mut self, pack: Option<&PackData>) -> Option<UnstoredObjects> {
+    /// Checks the pack, the new values and the fast-forwards of protected branches, and adds the peeled targets of stored tags.
+    async fn validate_in_memory(
+        &mut self,
+        pack: Option<&PackData>,
+        settings: &MutableSettings,
+    ) -> Option<UnstoredObjects> {
         let repository = self.repository;
-        let mut objects = match pack {
+        let (mut objects, pack) = match pack {
             Some(PackData::Memory(bytes)) => {
                 let _permit = repository.handle.admission.wait_for_worker().await;
                 self.validate_attachment(bytes.clone())?
             }
             Some(PackData::File(_)) => return None,
-            None => UnstoredObjects::default(),
+            None => Default::default(),
         };
         let mut stored_oids = self.list_oids(|command| &command.new);
         stored_oids.retain(|oid| !objects.attached_kinds.contains_key(oid));
@@ -126,21 +130,23 @@ impl Update<'_> {
             };
             command.new = Some(allows_kind(&command.name, kind).then_some(Value::Object(target))?);
         }
-        Some(objects)
+        repository
+            .proves_fast_forwards(&self.list_unverified_moves(settings), pack.as_ref())
+            .then_some(objects)
     }
 
-    fn validate_attachment(&self, bytes: Bytes) -> Option<UnstoredObjects> {
+    fn validate_attachment(&self, bytes: Bytes) -> Option<(UnstoredObjects, Option<IndexedPack>)> {
         let (repository, context) = (self.repository, &self.repository.repositories.context);
         let reservation = context.memory_budget.create_reservation(ShortagePolicy::Fail);
-        let (pack, pin) = self.validate_inline_pack(bytes, &reservation).ok()??.into_parts();
+        let (mut pack, pin) = self.validate_inline_pack(bytes, &reservation).ok()??.into_parts();
         if pack.manifest.entries.is_empty() {
-            return Some(UnstoredObjects::default());
+            return Some(Default::default());
         }
         let size = get_stored_size(&pack);
         // A pushed pack has a stricter limit than the attachment as which it will be stored.
         repository.check_pack_space(context.storage.get_disk_space(), size).ok()?;
         repository.check_peer_space(size).ok()?;
-        Some(UnstoredObjects {
+        let objects = UnstoredObjects {
             attachment: encode_attachment(&pack)?,
             attached_oids: list_sorted_oids(&pack),
             attached_kinds: pack
@@ -149,8 +155,9 @@ impl Update<'_> {
                 .iter()
                 .map(|entry| (entry.oid, entry.header.kind))
                 .collect(),
-            prerequisites: pack.manifest.prerequisites,
+            prerequisites: std::mem::take(&mut pack.manifest.prerequisites),
             pins: pin.into_iter().collect(),
-        })
+        };
+        Some((objects, Some(pack)))
     }
 }
