@@ -108,6 +108,9 @@ The wrong guess was that one minimum suffices. Among 300,000 generated texts it 
 CPU-seconds and 4.1 s, instead of 4.6 to 6.2 and 2.6 s. With four minima a development build takes 11 and 14 CPU-seconds against 6.5 without the search, on a busy
 machine. These figures include the change from four threads to eight, and nearly every blob was stored whole, so that only the search inflates it.
 
+The search inflates each blob, so eight threads were charged 48 MiB for one compressible blob of 1 MiB. With the minimum budget, that rejected every
+depth-1 clone of the repository. The thread count now depends on the budget.
+
 ## What clones do to pushes
 
 `bench --large --commits 1000` over HTTPS for 8 to 10 s, three alternating runs on a 32-core AMD EPYC VM, without endorsements. The burst is ten `curl`

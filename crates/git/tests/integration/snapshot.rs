@@ -508,3 +508,16 @@ fn completes_started_clones_one_at_a_time_with_an_exhausted_budget() {
     .unwrap();
     assert!(first_clone.is_none(), "two clones have exceeded the budget at once");
 }
+
+#[test]
+fn creates_a_snapshot_with_a_compressible_1_mib_blob_within_the_minimum_budget() {
+    let files =
+        (0..4096).map(|number| format_file(&format!("{}/{number}", number % 64), &number.to_string()));
+    let commands = format_file("large", &"a".repeat(1 << 20)) + &files.collect::<String>();
+    let fixture = import_commits(SHA1, [commands].into_iter());
+    let reservation = MemoryBudget::new(64 << 20).create_read_reservation(ShortagePolicy::WaitOrFail);
+    let (wants, mut response) = (fixture.origin.run_git("rev-parse c0"), Vec::new());
+    let reader = fixture.repository.get_reader().with_reservation(&reservation);
+    fixture.write_with_reader(reader, &wants, None, &mut response).unwrap();
+    fixture.check_response(&wants, None, &response);
+}

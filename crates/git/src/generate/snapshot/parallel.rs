@@ -15,13 +15,18 @@ use crate::{BYTES_PER_OID, ObjectKind, ObjectReader, OidSet, Result};
 const MAX_THREAD_COUNT: usize = 8;
 const MIN_OIDS_PER_THREAD: usize = 512;
 const OIDS_PER_TASK: usize = 256;
+/// Only one thread of an update at a time loads a larger object.
+pub(super) const MAX_CONCURRENT_OBJECT_SIZE: u64 = 1 << 20;
 
-pub(super) fn count_threads(oids: &[ObjectId]) -> usize {
-    (oids.len() / MIN_OIDS_PER_THREAD).clamp(1, MAX_THREAD_COUNT)
+/// Each thread needs buffers for an object of [`MAX_CONCURRENT_OBJECT_SIZE`], so a small memory budget allows fewer.
+pub(super) fn count_threads(reader: &ObjectReader<'_>, oids: &[ObjectId]) -> usize {
+    let max_count = reader.get_max_deltified_size() / (2 * MAX_CONCURRENT_OBJECT_SIZE);
+    (oids.len() / MIN_OIDS_PER_THREAD).min(max_count as usize).clamp(1, MAX_THREAD_COUNT)
 }
 
 /// Passes each chunk of `oids` to `run_task`, with a function to call after each oid. Stops at the first error.
 pub(super) fn run_tasks(
+    reader: &ObjectReader<'_>,
     oids: &[ObjectId],
     output: &mut PackOutput<'_>,
     run_task: impl Fn(&[ObjectId], &mut dyn FnMut() -> Result<()>) -> Result<()> + Sync,
@@ -35,7 +40,7 @@ pub(super) fn run_tasks(
     };
     std::thread::scope(|scope| {
         let threads: Vec<_> =
-            (1..count_threads(oids)).map(|_| scope.spawn(|| run_thread(&mut || Ok(())))).collect();
+            (1..count_threads(reader, oids)).map(|_| scope.spawn(|| run_thread(&mut || Ok(())))).collect();
         run_thread(&mut || output.keep_alive())?;
         threads.into_iter().try_for_each(|thread| thread.join().expect("loading an object does not panic"))
     })
@@ -67,7 +72,7 @@ pub(super) fn prefetch_trees(
             .map_err(|error| error.attach_object(tree, ObjectKind::Tree))?;
             reader.charge_bytes(2 * BYTES_PER_OID * new_count)
         };
-        run_tasks(&level, output, |trees, keep_alive| {
+        run_tasks(&reader, &level, output, |trees, keep_alive| {
             trees.iter().try_for_each(|tree| load_tree(tree).and_then(|()| keep_alive()))
         })?;
         level = subtrees.into_inner().into_iter().collect();

@@ -6,7 +6,7 @@ use refquorum_types::ObjectId;
 use super::appender::{Appender, BATCH_SIZE, NewEntry, encode_entry};
 use super::file::Snapshot;
 use super::index::RowSet;
-use super::parallel::{count_threads, run_tasks};
+use super::parallel::{MAX_CONCURRENT_OBJECT_SIZE, count_threads, run_tasks};
 use super::similarity::{COMPARED_SIZES, encode_object};
 use super::{MAX_CONCURRENT_UPDATE_COUNT, SnapshotCache};
 use crate::generate::objects::visit_entries;
@@ -16,8 +16,6 @@ use crate::pack::EntryType;
 use crate::zlib::inflate_bytes;
 use crate::{BYTES_PER_OID, Delta, Object, ObjectKind, ObjectReader, OidSet, Result, StoredEntry};
 
-/// Only one thread of an update at a time loads a larger object.
-const MAX_CONCURRENT_OBJECT_SIZE: u64 = 1 << 20;
 /// A larger blob that is stored whole is not copied to the snapshot, because its lookup costs little per byte.
 const MAX_COPIED_STREAM_SIZE: u64 = 128 << 10;
 
@@ -98,7 +96,7 @@ impl MissingObjects {
         if self.trees.is_empty() {
             return Ok(());
         }
-        let thread_count = count_threads(&self.blobs);
+        let thread_count = count_threads(reader, &self.blobs);
         reader.charge_bytes(2 * BATCH_SIZE * thread_count)?;
         let reached_rows = snapshot.index.read().mark_reachable(&self.linked_rows, false);
         let update = Update {
@@ -133,7 +131,7 @@ struct Update<'a> {
 
 impl Update<'_> {
     fn append_blobs(&self, output: &mut PackOutput<'_>) -> Result<()> {
-        run_tasks(&self.missing.blobs, output, |oids, keep_alive| {
+        run_tasks(&self.reader, &self.missing.blobs, output, |oids, keep_alive| {
             let mut appender = Appender::new(self.cache, self.snapshot);
             oids.iter()
                 .try_for_each(|oid| self.append_blob(&mut appender, *oid).and_then(|()| keep_alive()))?;
