@@ -102,7 +102,7 @@ the step, and one at a time may exceed the budget.
 ## Deltas between similar files
 
 Of 400 nearly identical files, a pack had up to 4.0 times Git's size once their stored bases were deleted. With one attempt per blob against the newest
-blob of the same MinHash, it has 0.44 to 0.56 times that size. Git's sorted window was not built, because an append has no such order.
+blob of the same MinHash, it has 1.01 to 1.02 times the size of Git's pack with `--threads=1`. More threads make Git's pack larger. Git's sorted window was not built, because an append has no such order.
 
 The wrong guess was that one minimum suffices. Among 300,000 generated texts it caused so many failed attempts that the first build took 14.9 to 16.9
 CPU-seconds and 4.1 s, instead of 4.6 to 6.2 and 2.6 s. With four minima a development build takes 11 and 14 CPU-seconds against 6.5 without the search, on a busy

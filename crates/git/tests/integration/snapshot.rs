@@ -66,6 +66,13 @@ impl Fixture {
         self.repository.cache = ObjectCache::new(100).enable_snapshots(options);
     }
 
+    fn store_objects_whole(&mut self) {
+        let pack = self.origin.pipe_git("pack-objects -q --all --no-reuse-delta --window=0 --stdout", b"");
+        self.repository = Repository::new(SHA1);
+        self.repository.store_pack(pack).unwrap();
+        self.reset_cache(|_| {});
+    }
+
     fn take_written_size(&self) -> u64 {
         self.written_size.swap(0, Ordering::Relaxed)
     }
@@ -117,7 +124,7 @@ impl Fixture {
             str::from_utf8(&commits).unwrap().lines().map(|oid| format!("--shallow {oid}\n")).collect();
         let filter_option = filter.map(|filter| format!("--filter={filter}")).unwrap_or_default();
         let expected_pack = self.origin.pipe_git(
-            &format!("pack-objects -q --revs --include-tag --delta-base-offset --stdout {filter_option}"),
+            &format!("pack-objects -q --threads=1 --revs --include-tag --delta-base-offset --stdout {filter_option}"),
             format!("{shallow_lines}{wants}\n").as_bytes(),
         );
         let directory = GitDirectory::init_repository(self.repository.get_object_format());
@@ -159,7 +166,7 @@ fn import_commits(format: ObjectFormat, commits: impl Iterator<Item = String>) -
         "fast-import --quiet",
         commits.enumerate().map(format_commit).collect::<String>().as_bytes(),
     );
-    origin.run_git("repack -adfq");
+    origin.run_git("repack -adfq --threads=1");
     Fixture::new(origin, format)
 }
 
@@ -304,10 +311,7 @@ fn replaces_the_deleted_bases_of_deltas_between_similar_files() {
 #[test]
 fn creates_deltas_between_similar_files_that_are_stored_whole() {
     let mut fixture = create_similar_files();
-    let pack = fixture.origin.pipe_git("pack-objects -q --all --no-reuse-delta --window=0 --stdout", b"");
-    fixture.repository = Repository::new(SHA1);
-    fixture.repository.store_pack(pack).unwrap();
-    fixture.reset_cache(|_| {});
+    fixture.store_objects_whole();
     let (_, size_ratio) = fixture.check_clone("c1", None);
     assert!(size_ratio <= 1.2, "size_ratio={size_ratio}");
 }
@@ -520,4 +524,23 @@ fn creates_a_snapshot_with_a_compressible_1_mib_blob_within_the_minimum_budget()
     let reader = fixture.repository.get_reader().with_reservation(&reservation);
     fixture.write_with_reader(reader, &wants, None, &mut response).unwrap();
     fixture.check_response(&wants, None, &response);
+}
+
+#[test]
+fn stops_compacting_for_branches_that_each_lack_the_delta_bases_of_the_other() {
+    let format_copies = |seed| {
+        let text = generate_text(seed, 100);
+        ["a", "b", "c"].map(|name| format_file(&format!("{seed}/{name}"), &format!("{text}{name}"))).concat()
+    };
+    let format_deletions = |name| {
+        let commands: String = (0..20).map(|seed| format!("D {seed}/{name}\n")).collect();
+        format!("from refs/heads/c0\n{commands}")
+    };
+    let commits = [(0..20).map(format_copies).collect(), format_deletions("a"), format_deletions("b")];
+    let mut fixture = import_commits(SHA1, commits.into_iter());
+    fixture.store_objects_whole();
+    ["c0", "c1", "c2", "c1", "c2"].iter().for_each(|name| _ = fixture.check_clone(name, None));
+    fixture.take_written_size();
+    ["c1", "c2"].iter().for_each(|name| _ = fixture.check_clone(name, None));
+    assert_eq!(fixture.take_written_size(), 0);
 }
