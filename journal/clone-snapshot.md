@@ -97,7 +97,7 @@ the snapshots, collections, erasures, kills and a restored disk. All were exact,
 
 The memory of a clone is known only after its update, which may follow the first keepalive, so it cannot be reserved in the queue. A plain wait
 would deadlock clones that each hold some memory, and letting all exceed the budget has no bound. A clone therefore releases its locks and repeats
-the step, and one at a time may exceed the budget.
+the step, and one at a time may exceed the budget. It keeps that permit until its end, so its slow client delays the other waiting clones until memory is free.
 
 ## Deltas between similar files
 
@@ -135,7 +135,7 @@ reverted, because its third burst is unexplained. CRC-32 instead of XXH3, also i
 
 1. **A snapshot does not survive a restart, an erasure or an idle hour, and none is built in the background.** The next clones wait with keepalives. The parallel prefetch of trees has not been timed on a long history.
 2. Blobs above 1 MiB, whole blobs above 128 KiB compressed, and trees get no new delta. Loosely similar files are rarely matched.
-3. A clone that falls back to the per-object path after its first keepalive, as on a full disk, can still be refused for memory after the 200.
+3. A clone that falls back to the per-object path after its first keepalive, as on a full disk, can still be refused for memory after the 200 (B280, `completes_a_started_clone_that_falls_back_to_the_per_object_path`). So can any clone while it writes its commit and tags. That writer cannot repeat a step, because it has sent a part of its output.
 4. The clone queue sends no keepalive. It also applies to small repositories, and admits only 16 slow clones per second, repository and node.
 5. A sparse checkout copies blobs only if a clone with blobs has created the snapshot. It still looks up each want, and was not timed.
 6. `blob:limit`, depths above 1, `--no-single-branch` and clients without `ofs-delta` are served per object, like all clones on a nearly full disk.

@@ -544,3 +544,26 @@ fn stops_compacting_for_branches_that_each_lack_the_delta_bases_of_the_other() {
     ["c1", "c2"].iter().for_each(|name| _ = fixture.check_clone(name, None));
     assert_eq!(fixture.take_written_size(), 0);
 }
+
+/// Shows the open bug B280.
+#[test]
+#[should_panic(expected = "the started clone has failed: MemoryShortage")]
+fn completes_a_started_clone_that_falls_back_to_the_per_object_path() {
+    let (mut fixture, budget) = (create_linear_history(1), MemoryBudget::new(64 << 20));
+    let wants = fixture.origin.run_git("rev-parse c0");
+    let reservations = [(); 2].map(|()| budget.create_read_reservation(ShortagePolicy::Fail));
+    reservations[1].mark_long_lived().unwrap();
+    let other_task = budget.create_reservation(ShortagePolicy::Exceed);
+    other_task.charge_bytes(64 << 20).unwrap();
+    // The first clone keeps the permit to exceed the budget.
+    let reader = fixture.repository.get_reader().with_reservation(&reservations[0]);
+    fixture.write_with_reader(reader, &wants, None, &mut io::sink()).unwrap();
+    fixture.reset_cache(|options| options.disk_capacity_bytes = 1);
+    // During the first keepalive of the second clone, a third one finds that the snapshot does not fit.
+    let callback = |_| fixture.write_response(&wants, None, &mut io::sink()).map_err(io::Error::other);
+    let mut output = KeepaliveOutput { bytes: Vec::new(), keepalive_count: 0, callback };
+    let reader = fixture.repository.get_reader().with_reservation(&reservations[1]);
+    let result = fixture.write_with_reader(reader, &wants, None, &mut output);
+    assert!(output.keepalive_count > 0, "result={result:?}");
+    result.expect("the started clone has failed");
+}
