@@ -14,7 +14,6 @@ use refquorum_types::RepositoryName;
 
 use crate::access::check_admin_route;
 use crate::api::merges::create_merge;
-use crate::api::{audit, cluster, commits, contents, divergences, openapi, refs, repositories, tokens};
 use crate::api::{
     archive, audit, cluster, commits, comparison, contents, divergences, files, log, openapi, ref_lookups,
     refs, repositories, tokens, trees,
