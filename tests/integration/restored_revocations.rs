@@ -60,7 +60,7 @@ fn revocation_by_id_has_the_expiry_of_its_token() {
 }
 
 #[test]
-fn restores_the_revocations_of_two_clusters_above_the_limit_of_one() {
+fn restores_more_revocations_than_a_list_of_version_6_can_have() {
     let (cluster, directory) = (TestCluster::start_private(&["--set=group_count=1"]), create_directory());
     let remote = cluster.create_remote();
     let create_repo_command = |line: &str| {
@@ -75,15 +75,16 @@ fn restores_the_revocations_of_two_clusters_above_the_limit_of_one() {
     };
     let request = json!({"token": remote.issue_token(&[], 3600).token});
     cluster.call_api(EAST_1, "POST", "tokens/revoke", &request).expect_status(204);
-    // The export of another cluster, whose list is full.
-    write_file(50_000);
+    // The exports of other clusters.
+    write_file(150_000);
     expect_success(&mut create_repo_command("export ."));
     cluster.run_admin(&format!("repo delete {}", remote.name));
     expect_success(&mut create_repo_command("restore ."));
     remote.send_get(WEST_1, "").expect_status(200);
     let list = cluster.call_api(WEST_1, "GET", "tokens/revocations", &Value::Null).expect_json(200);
-    assert_eq!(list["revocations"].as_array().unwrap().len(), 50_001);
+    assert_eq!(list["revocations"].as_array().unwrap().len(), 150_001);
 
-    write_file(150_000);
-    assert_contains(&expect_failure(&mut create_repo_command("export .")), "has 150001 revocations");
+    let agent = remote.issue_token(&[], 3600);
+    cluster.call_api(EAST_1, "POST", "tokens/revoke", &json!({"token": agent.token})).expect_status(204);
+    agent.send_get(WEST_1, "").expect_status(401);
 }

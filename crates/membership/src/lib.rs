@@ -32,7 +32,10 @@ pub use recovery::{ClusterInventory, Inventory, RecoveredGroup, RecoveryPlan};
 pub use registration::Registration;
 pub use report::{PeerObserver, Report, ReportClass};
 pub use restart::{RestartPlan, RestartPromise, RestartState};
-pub use revocation::{Pruning, Revocations};
+pub use revocation::{
+    AgeObservation, BatchPosition, PruningBounds, RevocationBatch, RevocationEntry, RevocationLog,
+    RevocationPage, RevocationSummary, Revocations, RevokedToken,
+};
 pub use seats::{CopyKind, CopyTask, SeatTask};
 pub use sources::{SourceAssumption, SourceRole, Sources};
 pub use state::{Identity, Occupancy, Phase, State};
@@ -40,7 +43,7 @@ pub use update::StateUpdate;
 pub use versions::{UpgradeBlocker, Versions};
 pub use view::View;
 
-/// The group whose registers hold the map and the revocation list.
+/// The group whose registers hold the map and the latest revocations.
 pub const SYSTEM_GROUP: refquorum_types::GroupId = refquorum_types::RepositoryId::SYSTEM.group;
 
 type Result<T> = std::result::Result<T, MembershipError>;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use refquorum_types::{ClusterVersion, GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Declaration, GroupSet, Mark, SYSTEM_GROUP, Versions, View};
+use crate::{BatchPosition, Declaration, GroupSet, Mark, SYSTEM_GROUP, Versions, View};
 
 /// The membership part of a heartbeat.
 #[derive(Serialize, Deserialize)]
@@ -35,6 +35,9 @@ pub struct Report {
     pub supported_version: ClusterVersion,
     #[serde(with = "refquorum_types::added_field")]
     pub versions: Versions,
+    /// The durable position of the sender's revocation log, which the host sets.
+    #[serde(with = "refquorum_types::added_field")]
+    pub revocation_position: BatchPosition,
 }
 
 impl Report {
@@ -90,6 +93,7 @@ impl View {
             receiver_seat_hash: self.get_seat_hash(receiver),
             supported_version: ClusterVersion::NEWEST,
             versions: self.state.get_versions(),
+            revocation_position: BatchPosition::default(),
         }
     }
 

@@ -8,7 +8,7 @@ const DEADLINE_MARKER: u32 = 0x7271_646c;
 const MAX_DEADLINE: u64 = (1 << 24) - 1;
 
 /// Returns an id that includes `expires_at`, in Unix seconds, and `deadline`, as far as they fit.
-/// `deadline` is from [`crate::Revocations::compute_deadline`].
+/// `deadline` is from [`crate::PruningBounds::compute_deadline`].
 pub fn build_token_id(random_bits: u64, expires_at: u64, deadline: Option<u64>) -> u128 {
     let (high_bits, marker) = match deadline {
         _ if expires_at > u32::MAX.into() => (random_bits, 0),

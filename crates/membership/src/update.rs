@@ -7,7 +7,7 @@ use refquorum_placement::ClusterMap;
 use refquorum_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Declaration, Revocations, State, Versions};
+use crate::{BatchPosition, Declaration, Revocations, State, Versions};
 
 /// Committed values. `None` means that the receiver already has the value.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -22,6 +22,9 @@ pub struct StateUpdate {
     /// Those of the sender's map, also if `map` is `None`.
     #[serde(with = "refquorum_types::added_field")]
     pub versions: Versions,
+    /// That of the sender's revocation log, for a node that adopts its first map.
+    #[serde(with = "refquorum_types::added_field")]
+    pub revocation_position: BatchPosition,
 }
 
 impl StateUpdate {
@@ -42,6 +45,7 @@ impl State {
             declarations: self.declarations.clone(),
             lineage: map.lineage.clone(),
             versions: Versions::from_map(map),
+            revocation_position: BatchPosition::default(),
         })
     }
 

@@ -5,10 +5,9 @@ use std::fs;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use refquorum_config::{FileAccess, read_text, replace_file};
-use refquorum_types::MAX_RESTORED_REVOCATION_COUNT;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use ureq::http::Method;
@@ -58,15 +57,7 @@ pub(super) fn export_revocations(
     list.revocations.sort_unstable();
     list.revocations.dedup();
     let text = serde_json::to_string(&list)? + "\n";
-    replace_file(&path, &text, FileAccess::Public)?;
-    let unexpired_count = list.revocations.iter().filter(|revocation| revocation.expires_at >= now).count();
-    ensure!(
-        unexpired_count <= MAX_RESTORED_REVOCATION_COUNT,
-        "{} has {unexpired_count} revocations of unexpired tokens, but a restore accepts {MAX_RESTORED_REVOCATION_COUNT}: \
-         export each cluster to its own directory, or rotate the token key and delete that file",
-        path.display()
-    );
-    Ok(())
+    Ok(replace_file(&path, &text, FileAccess::Public)?)
 }
 
 /// Adds the exported revocations that the cluster lacks. The exports of releases up to 0.3.0 have none.

@@ -47,8 +47,7 @@ pub(crate) struct Membership {
     pub(crate) has_new_address: OnceLock<bool>,
     /// The last result of `NodeContext::list_awaited_nodes`, with its time.
     awaited_nodes: parking_lot::Mutex<Option<(Instant, Vec<String>)>>,
-    /// The age of the revocation list, and when this process adopted it. `None` in cluster version 6.
-    pub(crate) observed_revocation_age: parking_lot::Mutex<Option<(u64, Instant)>>,
+    pub(crate) revocations: revocation::RevocationStore,
 }
 
 impl Membership {

@@ -93,10 +93,15 @@ impl Membership {
     }
 
     pub fn build_report(&self, receiver: NodeId) -> Report {
+        // The position counts for the seats of a view that was current after its sync.
+        let revocation_position = self.revocations.get_durable_position();
         let view = self.view.load();
         let is_checked = self.peers.get_report_class(receiver) == Some(ReportClass::Consistent);
         let own_mark = is_checked.then(|| self.marks.get_mark(view.state.identity.storage_id));
-        view.build_report(receiver, own_mark, self.peers.marks.lock().get(&receiver).copied())
+        let mut report =
+            view.build_report(receiver, own_mark, self.peers.marks.lock().get(&receiver).copied());
+        report.revocation_position = revocation_position;
+        report
     }
 }
 

@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use super::Membership;
 use super::marks::Marks;
 use super::peers::Peers;
+use super::revocation::RevocationStore;
 use crate::StartError;
 use crate::context::read_metadata;
 use crate::encoding::{decode_value, encode_value};
@@ -138,7 +139,7 @@ impl Membership {
             indexed_map_version: 0.into(),
             has_new_address: std::sync::OnceLock::new(),
             awaited_nodes: Default::default(),
-            observed_revocation_age: Default::default(),
+            revocations: RevocationStore::load_stored(storage)?,
         })
     }
 

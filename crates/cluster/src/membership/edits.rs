@@ -37,6 +37,12 @@ impl MembershipDriver {
         if state.identity.storage_id != old.state.identity.storage_id {
             membership.suspend_voting(old.state.identity.storage_id);
         }
+        let get_cluster_id = |state: &State| state.map.as_ref().map(|map| map.cluster_id);
+        let _log_guard = match old.state.map.is_some() && get_cluster_id(&old.state) != get_cluster_id(&state)
+        {
+            true => Some(membership.revocations.delete_log(storage).await),
+            false => None,
+        };
         append_changes(storage, &old.state, &state);
         let position = storage.get_last_position();
         storage.wait_until_durable(position).await;

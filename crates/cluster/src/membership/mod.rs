@@ -31,6 +31,7 @@ pub struct MembershipDriver {
     pub(crate) transfer: Arc<ObjectTransfer>,
     pub(crate) replicas: Arc<ReplicaHost>,
     registrations: RegistrationQueue,
+    revocations: revocation::RevocationTasks,
     /// After a power loss, all peers ask for the digests of many groups at once.
     pub(crate) digest_scan_permits: tokio::sync::Semaphore,
 }
@@ -45,6 +46,7 @@ impl Service for MembershipDriver {
         router.add_rpc::<declaration::RecordDeclaration>(self);
         router.add_rpc::<founding::PromiseFounding>(self);
         router.add_rpc::<registration::RegisterNode>(self);
+        revocation::add_routes(self, router);
         router.add_rpc::<synchronization::FetchState>(self);
         router.add_rpc::<synchronization::OfferState>(self);
     }
@@ -58,6 +60,7 @@ impl MembershipDriver {
             transfer: replicas.transfer.clone(),
             replicas,
             registrations: RegistrationQueue::default(),
+            revocations: Default::default(),
         }
     }
 }
@@ -71,8 +74,7 @@ pub(crate) fn start_jobs(driver: &Arc<MembershipDriver>) {
     context.spawn_job(synchronization::STATE_FETCH_JOB, driver, MembershipDriver::fetch_newer_state);
     context.spawn_job(synchronization::STATE_OFFER_JOB, driver, MembershipDriver::offer_state);
     context.spawn_job(synchronization::REGISTER_POLL_JOB, driver, MembershipDriver::poll_registers);
-    context.spawn_job(revocation::REVOCATION_COMMIT_JOB, driver, MembershipDriver::commit_merged_revocations);
-    context.spawn_job(revocation::REVOCATION_AGE_JOB, driver, MembershipDriver::observe_revocation_age);
+    revocation::start_jobs(driver);
     context.spawn_job(rebalancer::REBALANCER_JOB, driver, MembershipDriver::rebalance_seats);
     context.spawn_job(upgrade::UPGRADE_JOB, driver, MembershipDriver::advance_upgrade);
 }

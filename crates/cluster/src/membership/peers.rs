@@ -43,6 +43,9 @@ impl MembershipDriver {
         let versions =
             if class == ReportClass::ForeignCluster { Default::default() } else { report.versions };
         membership.peer_versions.record_report(sender, versions);
+        if class != ReportClass::ForeignCluster && view.state.map.is_some() {
+            membership.revocations.observe_position(sender, report.revocation_position);
+        }
         let is_voter = report.can_vote;
         membership.peers.reports.write().insert(sender, (report, class));
         match class {

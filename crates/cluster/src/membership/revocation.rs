@@ -1,126 +1,106 @@
-//! The list of revoked tokens: a system register of which every node keeps a durable copy.
+//! Revokes tokens: commits them to a log of which every node keeps a durable copy. See `docs/revocations.md`.
 
+mod pending;
+mod register;
+mod sequencer;
+mod transfer;
+mod version_6;
+
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use refquorum_membership::{Pruning, Revocations, StateUpdate, View};
+use refquorum_membership::{RevocationLog, Revocations, RevokedToken, View};
 use refquorum_types::{ClusterVersion, GroupId, NodeId, QUORUM_SIZE};
 use tokio::time::Instant;
 
+use self::sequencer::{RequestQueue, RevocationRequest};
 use super::MembershipDriver;
-use crate::cluster_view::REVOCATION_REGISTER;
-use crate::job::{Job, JobResult, JobSpec, NextStep};
 use crate::replica_host::revocation::CONFIRMATION_LIFETIME;
+use crate::rpc::Router;
 use crate::{Credential, Error, Result};
 
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
-const COMMIT_RETRY_INTERVAL: Duration = Duration::from_millis(250);
-pub(super) const REVOCATION_COMMIT_JOB: JobSpec = JobSpec::new("revocation_commit")
-    .with_retry(COMMIT_RETRY_INTERVAL, "cannot commit the merged revocation list")
-    .allow_transient_failures();
-pub(super) const REVOCATION_AGE_JOB: JobSpec = JobSpec::new("revocation_age");
+/// Bounds a page of a copy, and the tokens that are combined into one batch or one response.
+const MAX_MESSAGE_TOKEN_COUNT: usize = 8192;
+
+#[derive(Default)]
+pub(super) struct RevocationTasks {
+    queue: RequestQueue,
+    /// Held during a copy of a whole log.
+    copy_lock: tokio::sync::Mutex<()>,
+    /// Notified when a request with an unknown outcome has been stored.
+    stored_requests: tokio::sync::Notify,
+}
+
+pub(super) fn add_routes(driver: &Arc<MembershipDriver>, router: &mut Router) {
+    router.add_rpc::<RevocationRequest>(driver);
+    router.add_rpc::<transfer::FetchBatches>(driver);
+    router.add_rpc::<transfer::FetchPage>(driver);
+    router.add_rpc::<transfer::OfferBatch>(driver);
+}
+
+pub(super) fn start_jobs(driver: &Arc<MembershipDriver>) {
+    let context = &driver.context;
+    context.spawn_job(pending::REVOCATION_COMMIT_JOB, driver, MembershipDriver::commit_merged_revocations);
+    context.spawn_job(pending::REVOCATION_RETRY_JOB, driver, MembershipDriver::retry_stored_revocations);
+    context.spawn_job(sequencer::REVOCATION_BATCH_JOB, driver, MembershipDriver::commit_queued_revocations);
+    context.spawn_job(transfer::REVOCATION_FETCH_JOB, driver, MembershipDriver::fetch_announced_revocations);
+}
+
+/// A snapshot of the revoked tokens.
+pub enum RevocationListing {
+    List(Arc<Revocations>),
+    Log { log: Arc<RevocationLog>, unix_time: u64 },
+}
+
+impl RevocationListing {
+    /// The order is that of the ids.
+    pub fn iterate_tokens(&self) -> Box<dyn Iterator<Item = RevokedToken> + '_> {
+        match self {
+            Self::List(list) => Box::new(list.list_tokens().into_iter()),
+            Self::Log { log, unix_time } => Box::new(log.iterate_unexpired_tokens(*unix_time)),
+        }
+    }
+}
 
 impl MembershipDriver {
-    /// Revokes `tokens`, each an id with its Unix time of expiry. After a success, no node serves a new request with
-    /// one. After an unknown outcome, call [`Self::keep_revocation`]. `is_restore` raises the limit of the list.
+    /// Revokes `tokens`. After a success, no node serves a new request with one. After an unknown outcome, call
+    /// [`Self::keep_revocation`]. With `is_restore`, the tokens are from an export, and the log accepts any number.
     pub async fn revoke_tokens(
         self: &Arc<Self>,
         credential: Credential,
-        tokens: &[(u128, u64)],
+        tokens: &[RevokedToken],
         is_restore: bool,
     ) -> Result<()> {
-        let version = self.commit_revocations(credential, tokens, is_restore).await?;
-        self.wait_until_enforced(version).await
-    }
-
-    /// Returns the id and the expiry time of each unexpired token whose revocation was acknowledged before the call.
-    pub async fn list_revoked_tokens(self: &Arc<Self>) -> Result<Vec<(u128, u64)>> {
-        let adopted = self.context.membership.view.load().state.revocations.clone();
-        let read = self.update_system_register(
-            Credential::for_node(),
-            REVOCATION_REGISTER,
-            adopted,
-            |list| list.version,
-            |_| Ok(None),
-        );
-        Ok(read.await?.list_tokens())
-    }
-
-    /// Durably adds `tokens` to this node's list, from which it is committed once a majority is reachable.
-    pub async fn keep_revocation(self: &Arc<Self>, tokens: &[(u128, u64)]) {
-        let own_update = self.context.membership.view.load().state.build_update(u64::MAX, u64::MAX);
-        let revocations = Some(Arc::new(Revocations::from_tokens(tokens)));
-        self.adopt_update(StateUpdate { revocations, ..own_update.unwrap_or_default() }).await;
-    }
-
-    /// Commits the entries of this node's list that the register may lack.
-    pub(super) async fn commit_merged_revocations(self: &Arc<Self>, _: &mut Job) -> JobResult {
-        let membership = &self.context.membership;
-        let mut view_changes = membership.view_changes.subscribe();
-        view_changes
-            .wait_for(|()| membership.view.load().state.revocations.has_uncommitted_entries)
-            .await
-            .ok();
-        self.commit_revocations(Credential::for_node(), &[], false).await?;
-        Ok(NextStep::After(COMMIT_RETRY_INTERVAL))
-    }
-
-    /// Records when this node adopts each age of the list.
-    pub(super) async fn observe_revocation_age(self: &Arc<Self>, _: &mut Job) -> JobResult {
-        let membership = &self.context.membership;
-        let get_age = || membership.view.load().state.revocations.age_minutes;
-        let mut view_changes = membership.view_changes.subscribe();
-        view_changes.wait_for(|()| self.context.has_version(ClusterVersion::V7)).await.ok();
-        let age_minutes = get_age();
-        *membership.observed_revocation_age.lock() = Some((age_minutes, Instant::now()));
-        view_changes.wait_for(|()| get_age() != age_minutes).await.ok();
-        Ok(NextStep::Immediately)
-    }
-
-    fn select_pruning(&self) -> Pruning {
-        match *self.context.membership.observed_revocation_age.lock() {
-            Some((age_minutes, adopted_at)) => Pruning::from_observation(age_minutes, adopted_at.elapsed()),
-            None if self.context.has_prepared_version(ClusterVersion::V7) => {
-                Pruning::ByDeadline { age_minutes: 0 }
-            }
-            None => Pruning::ByTimeOfDay,
+        if let Some(version) = self.commit_list(credential, tokens, is_restore).await? {
+            return self.wait_until_enforced(version).await;
         }
+        if !is_restore {
+            let log = self.context.membership.revocations.get_log();
+            tokens.iter().try_for_each(|(id, _)| log.check_capacity(*id))?;
+        }
+        self.submit_revocation(RevocationRequest::new(credential, tokens)).await
     }
 
-    /// Adds this node's entries and `tokens` to the register, broadcasts the list, and returns its version.
-    async fn commit_revocations(
-        self: &Arc<Self>,
-        credential: Credential,
-        tokens: &[(u128, u64)],
-        is_restore: bool,
-    ) -> Result<u64> {
-        let adopted = self.context.membership.view.load().state.revocations.clone();
-        let now = self.context.get_confirmed_time().duration_since(SystemTime::UNIX_EPOCH);
-        let (now, pruning) = (now.unwrap_or_default().as_secs(), self.select_pruning());
-        let bypass_version = self.context.require_map()?.bypass_version;
-        let edit_list = |list: &Revocations| {
-            Ok(list.build_next_version(
-                &adopted,
-                tokens.iter().copied(),
-                now,
-                pruning,
-                bypass_version,
-                is_restore,
-            )?)
-        };
-        let revocations = self
-            .update_system_register(
-                credential,
-                REVOCATION_REGISTER,
-                adopted.clone(),
-                |list| list.version,
-                edit_list,
-            )
-            .await?;
-        let version = revocations.version;
-        self.broadcast_update(None, Some(revocations)).await?;
-        Ok(version)
+    /// The result has each unexpired token whose revocation was acknowledged before the call.
+    pub async fn list_revoked_tokens(self: &Arc<Self>) -> Result<RevocationListing> {
+        // If the log has not begun after this read, the list was not sealed before it.
+        let list = self.read_list().await?;
+        let store = &self.context.membership.revocations;
+        let has_log = self.context.has_version(ClusterVersion::V7)
+            && (self.read_latest_batch().await?.is_some() || store.has_batch());
+        Ok(match has_log {
+            true => {
+                RevocationListing::Log { log: store.get_log(), unix_time: self.get_confirmed_unix_time() }
+            }
+            false => RevocationListing::List(list),
+        })
+    }
+
+    fn get_confirmed_unix_time(&self) -> u64 {
+        self.context.get_confirmed_time().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
     }
 
     async fn wait_until_enforced(&self, version: u64) -> Result<()> {
@@ -150,23 +130,37 @@ impl MembershipDriver {
         Ok(())
     }
 
-    /// Only voters count. The previous occupant of a seat that is being copied may still be part of a majority.
     fn find_group_without_revocations(&self, view: &View, version: u64) -> Option<GroupId> {
-        view.state.map.as_ref()?.iterate_groups().find_map(|(id, group)| {
-            let holders = group.seats.iter().filter(|seat| {
-                self.has_revocations(view, seat.node, version)
-                    && view.is_confirmed_voter(&*self.context, id, seat.node)
-            });
-            (holders.count() < QUORUM_SIZE).then_some(id)
-        })
+        let map = view.state.map.as_ref()?;
+        let nodes = map.nodes.iter().map(|node| node.id);
+        let holders: BTreeSet<_> = nodes.filter(|node| self.has_revocations(view, *node, version)).collect();
+        let mut groups = map.iterate_groups().map(|(id, _)| id);
+        groups.find(|group| !self.has_voting_majority(view, *group, |node| holders.contains(&node)))
     }
 
+    /// Only voters count. The previous occupant of a seat that is being copied may still be part of a majority.
+    fn has_voting_majority(&self, view: &View, group: GroupId, is_holder: impl Fn(NodeId) -> bool) -> bool {
+        let seats = view.get_group(group).into_iter().flat_map(|group| group.seats);
+        let mut holders = seats
+            .filter(|seat| is_holder(seat.node) && view.is_confirmed_voter(&*self.context, group, seat.node));
+        holders.nth(QUORUM_SIZE - 1).is_some()
+    }
+
+    /// An answer under a later map than that of `view` does not count, because a successor may have copied the
+    /// node's seat before the node had `version`.
     fn has_revocations(&self, view: &View, node: NodeId, version: u64) -> bool {
-        match node == self.context.node_id {
-            true => view.state.revocations.version >= version,
-            false => {
-                self.context.membership.peers.test_report(node, |report| report.revocation_version >= version)
-            }
+        let (membership, map_version) = (&self.context.membership, view.state.get_map_version());
+        if node == self.context.node_id {
+            return membership.get_revocation_version() >= version
+                && membership.view.load().state.get_map_version() == map_version;
         }
+        let acknowledgement = membership.revocations.acknowledgements.lock().get(&node).copied();
+        let is_sufficient =
+            |(own_version, own_map_version)| own_version >= version && own_map_version <= map_version;
+        acknowledgement.is_some_and(|answer| is_sufficient(answer) && answer.1 == map_version)
+            || membership.peers.test_report(node, |report| {
+                let version = report.revocation_version.max(report.revocation_position.get_version());
+                is_sufficient((version, report.map_version))
+            })
     }
 }

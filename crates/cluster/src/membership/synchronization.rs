@@ -24,7 +24,7 @@ use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::registers::records::read_stored_value;
 use crate::{Credential, Error, Result};
 
-const MAX_ATTEMPT_COUNT: usize = 32;
+pub(super) const MAX_ATTEMPT_COUNT: usize = 32;
 const REGISTER_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const OFFER_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) const STATE_FETCH_JOB: JobSpec = JobSpec::new("state_fetch")
@@ -49,10 +49,8 @@ impl Rpc for FetchState {
     type Response = StateUpdate;
 
     async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<StateUpdate> {
-        let state = &driver.context.membership.view.load().state;
-        Ok(state
-            .build_update(self.map_version, self.revocation_version)
-            .ok_or("the node has no cluster map")?)
+        let update = driver.build_update(self.map_version, self.revocation_version);
+        Ok(update.ok_or("the node has no cluster map")?)
     }
 }
 
@@ -79,10 +77,20 @@ impl Rpc for OfferState {
 }
 
 impl MembershipDriver {
+    fn build_update(&self, map_version: u64, revocation_version: u64) -> Option<StateUpdate> {
+        let membership = &self.context.membership;
+        let update = membership.view.load().state.build_update(map_version, revocation_version)?;
+        Some(StateUpdate { revocation_position: membership.revocations.get_durable_position(), ..update })
+    }
+
     pub(crate) async fn adopt_update(self: &Arc<Self>, update: StateUpdate) {
         if self.context.membership.view.load().state.needs_update(&update) {
             if let Err(error) = self.raise_format(update.get_versions().prepared).await {
                 return tracing::error!(%error, "cannot raise the disk format for a new cluster map");
+            }
+            if self.context.membership.get_map().is_none() {
+                let has_log = update.revocation_position.sequence > 0;
+                self.context.membership.revocations.awaits_first_copy.store(has_log, Ordering::Release);
             }
             let (node_id, random_id) = (self.context.node_id, self.context.environment.generate_random());
             self.update_state(move |state| state.handle_update(node_id, update, random_id)).await;
@@ -92,7 +100,7 @@ impl MembershipDriver {
     pub(crate) async fn fetch_state(self: &Arc<Self>, peer: NodeId) -> RpcResult<()> {
         let view = self.context.membership.view.load_full();
         let (map_version, revocation_version) =
-            (view.state.get_map_version(), view.state.revocations.version);
+            (view.state.get_map_version(), self.context.membership.get_revocation_version());
         let update = self.call_node(peer, FetchState { map_version, revocation_version }).await?;
         self.adopt_update(update).await;
         Ok(())
@@ -130,7 +138,7 @@ impl MembershipDriver {
         let offer_state = async |node| {
             if self.context.transport.probe_peer(node, OFFER_INTERVAL / 2).await
                 && !self.context.is_node_responsive(node)
-                && let Some(update) = view.state.build_update(0, 0)
+                && let Some(update) = self.build_update(0, 0)
                 && self.call_node(node, OfferState(update)).await.is_ok_and(|is_foreign| is_foreign)
             {
                 self.context.membership.record_foreign_peer(node);
@@ -155,12 +163,13 @@ impl MembershipDriver {
                 ..StateUpdate::default()
             })
             .await;
+            self.adopt_local_batch().await?;
         }
         job.state = digest;
         Ok(NextStep::After(REGISTER_POLL_INTERVAL))
     }
 
-    fn read_local_register<T: DeserializeOwned>(&self, name: &str) -> std::io::Result<Option<T>> {
+    pub(super) fn read_local_register<T: DeserializeOwned>(&self, name: &str) -> std::io::Result<Option<T>> {
         let value =
             read_stored_value(&self.context.storage, &RepositoryId::SYSTEM, &RefName::from_trusted(name))?;
         value.as_ref().and_then(Value::get_data).map(|bytes| decode_value(bytes)).transpose()

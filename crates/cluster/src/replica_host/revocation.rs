@@ -78,7 +78,7 @@ impl Rpc for CheckToken {
 impl ReplicaHost {
     /// Must precede the delivery of the frame that carries `version`.
     pub(super) fn observe_revocation_version(&self, sender: NodeId, version: u64) {
-        if version > self.context.membership.get_revocation_version() {
+        if !self.context.membership.enforces_revocations(version) {
             *self.revocations.last_announcement.lock() = Some((sender, self.context.started_at.elapsed()));
             self.revocations.announced_version.fetch_max(version, Release);
         }
@@ -92,7 +92,7 @@ impl ReplicaHost {
     ) -> Result<(), ReadError> {
         let (membership, version) =
             (&self.context.membership, self.revocations.announced_version.load(Acquire));
-        if version > membership.get_revocation_version() {
+        if !membership.enforces_revocations(version) {
             let announcement =
                 self.revocations.last_announcement.lock().filter(|(_, time)| *time >= started_at);
             if let Some((peer, _)) = announcement {
@@ -145,7 +145,7 @@ impl ReplicaHost {
 
     /// Returns whether a peer has announced a list that may have been acknowledged without this node.
     fn lacks_revocations(&self, confirmation: &Confirmation) -> bool {
-        self.revocations.announced_version.load(Acquire) > self.context.membership.get_revocation_version()
+        !self.context.membership.enforces_revocations(self.revocations.announced_version.load(Acquire))
             && Duration::from_millis(confirmation.valid_until.load(Acquire))
                 <= self.context.started_at.elapsed()
     }

@@ -1,43 +1,18 @@
-//! The list of revoked tokens, which travels and is stored with the map.
-
-#[cfg(test)]
-mod clock_tests;
+//! The list of revoked tokens in cluster version 6, which travels and is stored with the map.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use refquorum_types::MAX_RESTORED_REVOCATION_COUNT;
 use refquorum_types::encoding::UnknownFields;
 use serde::{Deserialize, Serialize};
 
-use crate::token_id::find_deadline;
+use super::{EXPIRY_MARGIN_SECONDS, PruningBounds};
 use crate::{MembershipError, Result};
 
 /// Applies separately to the entries with `UNKNOWN_EXPIRY`, which are never pruned, and to the others.
 const MAX_REVOCATION_COUNT: usize = 50_000;
+/// Applies to a restore. Such a list leaves room for the cluster map under the lowest `max_refs_size`.
+const MAX_RESTORED_REVOCATION_COUNT: usize = 150_000;
 const UNKNOWN_EXPIRY: u64 = u64::MAX;
-/// An entry outlives its token by this many seconds, unless the list is full, so that clock skew does not make it valid again.
-const EXPIRY_MARGIN_SECONDS: u64 = 3600;
-/// The maximum that one commit adds to the age. It bounds how much time from before a token's issue counts for it.
-const MAX_AGE_STEP_MINUTES: u64 = 10;
-/// Covers `MAX_AGE_STEP_MINUTES`, and an issuer whose list is outdated by the remainder.
-const DEADLINE_MARGIN_MINUTES: u64 = 60;
-
-/// Selects which of the entries that have expired by the clocks a commit prunes.
-#[derive(Clone, Copy)]
-pub enum Pruning {
-    /// All of them, as in cluster version 6.
-    ByTimeOfDay,
-    /// Those whose deadline precedes the list's age, which the commit raises to `age_minutes`.
-    ByDeadline { age_minutes: u64 },
-}
-
-impl Pruning {
-    /// `elapsed` is the node's running time since it adopted a list with `age_minutes`.
-    pub fn from_observation(age_minutes: u64, elapsed: Duration) -> Self {
-        Self::ByDeadline { age_minutes: age_minutes + (elapsed.as_secs() / 60).min(MAX_AGE_STEP_MINUTES) }
-    }
-}
 
 /// A token that one list revokes is revoked by every list that is derived from it.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -45,22 +20,12 @@ pub struct Revocations {
     pub version: u64,
     /// The Unix time at which each token expires.
     expiry_times: BTreeMap<u128, u64>,
-    /// At least the expiry time of each entry that was pruned regardless of a deadline. Every token that expires no
-    /// later counts as revoked.
+    /// At least the expiry time of each pruned entry. Every token that expires no later counts as revoked.
     #[serde(with = "refquorum_types::added_field")]
     pruned_until: u64,
     /// Set if the list revokes more than the committed one of its version, after a recovery or an unknown outcome.
     #[serde(with = "refquorum_types::added_field")]
     pub has_uncommitted_entries: bool,
-    /// The running time that the committing nodes have observed. No time of day affects it.
-    #[serde(with = "refquorum_types::added_field")]
-    pub age_minutes: u64,
-    /// These two are the maximums of the entries that were pruned by their deadlines. A token with a deadline counts
-    /// as revoked if it exceeds neither.
-    #[serde(with = "refquorum_types::added_field")]
-    pruned_deadline: u64,
-    #[serde(with = "refquorum_types::added_field")]
-    pruned_expiry_time: u64,
     unknown_fields: UnknownFields,
 }
 
@@ -74,8 +39,7 @@ fn count_entries(expiry_times: &BTreeMap<u128, u64>, has_expiry: bool, min_time:
 
 impl Revocations {
     /// Returns the list that replaces this one in the register, or `None` if that needs no change. It includes
-    /// `adopted` and `tokens`, ids with their expiry times, and omits the entries that `pruning` selects.
-    /// Others that have expired at `now` count towards `MAX_RESTORED_REVOCATION_COUNT` alone.
+    /// `adopted` and `tokens`, ids with their expiry times, and with `may_prune` omits the entries that have expired at `now`.
     /// Its version exceeds `bypass_version`, so that no version from before a bypass of the register is used again.
     /// With `is_restore`, `tokens` are from an export, and the limit is `MAX_RESTORED_REVOCATION_COUNT`.
     pub fn build_next_version(
@@ -83,7 +47,7 @@ impl Revocations {
         adopted: &Self,
         tokens: impl IntoIterator<Item = (u128, u64)>,
         now: u64,
-        pruning: Pruning,
+        may_prune: bool,
         bypass_version: u64,
         is_restore: bool,
     ) -> Result<Option<Self>> {
@@ -101,8 +65,9 @@ impl Revocations {
                 .and_modify(|time| *time = expires_at.max(*time))
                 .or_insert(expires_at);
         }
-        next.prune_entries(now, pruning);
-        next.prune_overflow(now);
+        if may_prune {
+            next.prune_entries(now);
+        }
         let expiry_times = &next.expiry_times;
         let has_added_entry = tokens.iter().any(|(id, _)| expiry_times.contains_key(id));
         if has_added_entry && expiry_times.len() > MAX_RESTORED_REVOCATION_COUNT {
@@ -131,61 +96,15 @@ impl Revocations {
         }))
     }
 
-    fn prune_entries(&mut self, now: u64, pruning: Pruning) {
+    fn prune_entries(&mut self, now: u64) {
         let is_full = count_entries(&self.expiry_times, true, 0) > MAX_REVOCATION_COUNT;
         let end_time = now.saturating_sub(if is_full { 0 } else { EXPIRY_MARGIN_SECONDS });
-        let Pruning::ByDeadline { age_minutes } = pruning else { return self.prune_by_expiry(end_time) };
-        if age_minutes > self.age_minutes {
-            self.advance_pruned_until((age_minutes - self.age_minutes) * 60, end_time);
-            self.age_minutes = age_minutes;
-        }
-        self.expiry_times.retain(|id, time| match find_deadline(*id) {
-            Some(deadline) if deadline < self.age_minutes && *time < end_time => {
-                self.pruned_deadline = self.pruned_deadline.max(deadline);
-                self.pruned_expiry_time = self.pruned_expiry_time.max(*time);
-                false
-            }
-            _ => true,
-        });
-    }
-
-    /// Prunes entries without a deadline, such as those of cluster version 6. The true time had passed `pruned_until`
-    /// before `elapsed_seconds` of running time, so it has passed their sum, whatever the clocks show.
-    fn advance_pruned_until(&mut self, elapsed_seconds: u64, end_time: u64) {
-        let entries = self.expiry_times.iter().filter(|(id, _)| find_deadline(**id).is_none());
-        let last_expiry_time = entries.map(|(_, time)| *time).filter(|time| *time != UNKNOWN_EXPIRY).max();
-        if let Some(last_expiry_time) = last_expiry_time
-            && (1..end_time).contains(&self.pruned_until)
-        {
-            self.pruned_until = (self.pruned_until + elapsed_seconds)
-                .min(last_expiry_time)
-                .clamp(self.pruned_until, end_time - 1);
-            self.prune_by_expiry(self.pruned_until + 1);
-        }
-    }
-
-    /// Prunes the earliest entries in excess of `MAX_RESTORED_REVOCATION_COUNT`, if they have expired at `now`.
-    fn prune_overflow(&mut self, now: u64) {
-        if let Some(last_index) = self.expiry_times.len().checked_sub(MAX_RESTORED_REVOCATION_COUNT + 1) {
-            let mut times = Vec::from_iter(self.expiry_times.values().copied());
-            self.prune_by_expiry(now.min(times.select_nth_unstable(last_index).1.saturating_add(1)));
-        }
-    }
-
-    fn prune_by_expiry(&mut self, end_time: u64) {
         let entries = self.expiry_times.extract_if(.., |_, time| *time < end_time);
         self.pruned_until = entries.map(|(_, time)| time).fold(self.pruned_until, u64::max);
     }
 
-    /// Returns an age that the list exceeds only after `ttl` has elapsed, whatever the clocks show.
-    pub fn compute_deadline(&self, ttl: Duration) -> u64 {
-        self.age_minutes + ttl.as_secs().div_ceil(60) + DEADLINE_MARGIN_MINUTES
-    }
-
-    fn is_in_pruned_range(&self, id: u128, expires_at: u64) -> bool {
-        expires_at <= self.pruned_until
-            || (expires_at <= self.pruned_expiry_time
-                && find_deadline(id).is_some_and(|deadline| deadline <= self.pruned_deadline))
+    pub fn get_bounds(&self) -> PruningBounds {
+        PruningBounds::from_pruned_until(self.pruned_until)
     }
 
     /// Returns a list that adds `tokens` to the list of the node that adopts it.
@@ -196,13 +115,10 @@ impl Revocations {
     /// Returns the union under the version of this list, or `None` if `other` adds nothing.
     pub(crate) fn merge_list(&self, other: &Self) -> Option<Self> {
         let is_new = |(id, time): &(&u128, &u64)| {
-            !self.is_in_pruned_range(**id, **time) && self.expiry_times.get(id).is_none_or(|own| own < time)
+            **time > self.pruned_until && self.expiry_times.get(id).is_none_or(|own| own < time)
         };
         let mut new_entries = other.expiry_times.iter().filter(is_new).peekable();
-        let has_higher_bound = other.pruned_until > self.pruned_until
-            || other.age_minutes > self.age_minutes
-            || other.pruned_deadline > self.pruned_deadline
-            || other.pruned_expiry_time > self.pruned_expiry_time;
+        let has_higher_bound = other.pruned_until > self.pruned_until;
         (new_entries.peek().is_some() || has_higher_bound).then(|| Self {
             version: self.version,
             expiry_times: self
@@ -213,9 +129,6 @@ impl Revocations {
                 .collect(),
             pruned_until: self.pruned_until.max(other.pruned_until),
             has_uncommitted_entries: true,
-            age_minutes: self.age_minutes.max(other.age_minutes),
-            pruned_deadline: self.pruned_deadline.max(other.pruned_deadline),
-            pruned_expiry_time: self.pruned_expiry_time.max(other.pruned_expiry_time),
             unknown_fields: UnknownFields::default(),
         })
     }
@@ -227,7 +140,7 @@ impl Revocations {
 
     /// `expires_at` is the Unix time at which the token expires.
     pub fn contains_token(&self, id: u128, expires_at: u64) -> bool {
-        self.is_in_pruned_range(id, expires_at) || self.expiry_times.contains_key(&id)
+        expires_at <= self.pruned_until || self.expiry_times.contains_key(&id)
     }
 }
 
@@ -236,7 +149,7 @@ mod tests {
     use super::*;
 
     fn add_token(list: &Revocations, id: u128, expires_at: u64, now: u64) -> Option<Revocations> {
-        list.build_next_version(list, Some((id, expires_at)), now, Pruning::ByTimeOfDay, 0, false).unwrap()
+        list.build_next_version(list, Some((id, expires_at)), now, true, 0, false).unwrap()
     }
 
     #[test]
@@ -261,10 +174,8 @@ mod tests {
         ] {
             let tokens: Vec<_> = (1..=MAX_REVOCATION_COUNT as u128).map(|id| (id, stored_expiry)).collect();
             let list = Revocations::from_tokens(&tokens);
-            let next = list
-                .build_next_version(&list, Some((0, new_expiry)), now, Pruning::ByTimeOfDay, 0, false)
-                .ok()
-                .flatten();
+            let next =
+                list.build_next_version(&list, Some((0, new_expiry)), now, true, 0, false).ok().flatten();
             assert_eq!(next.is_some(), expected, "stored_expiry={stored_expiry}, now={now}");
             assert!(
                 next.is_none_or(|next| next.contains_token(1, stored_expiry) && next.contains_token(0, 200))
@@ -282,17 +193,7 @@ mod tests {
     fn full_list_accepts_a_token_before_its_expired_entries_are_pruned() {
         let tokens: Vec<_> = (1..=MAX_REVOCATION_COUNT as u128).map(|id| (id, 200)).collect();
         let list = Revocations::from_tokens(&tokens);
-        let next = list
-            .build_next_version(
-                &list,
-                Some((0, 9500)),
-                9000,
-                Pruning::ByDeadline { age_minutes: 0 },
-                0,
-                false,
-            )
-            .unwrap()
-            .unwrap();
+        let next = list.build_next_version(&list, Some((0, 9500)), 9000, false, 0, false).unwrap().unwrap();
         assert!(
             next.contains_token(0, 9500)
                 && next.contains_token(1, 200)
@@ -304,9 +205,7 @@ mod tests {
     fn restore_has_its_own_limit() {
         let tokens: Vec<_> = (1..MAX_RESTORED_REVOCATION_COUNT as u128).map(|id| (id, 200)).collect();
         let restore_token = |list: &Revocations, token| {
-            list.build_next_version(list, Some(token), 101, Pruning::ByDeadline { age_minutes: 0 }, 0, true)
-                .ok()
-                .flatten()
+            list.build_next_version(list, Some(token), 101, true, 0, true).ok().flatten()
         };
         let full_list = restore_token(&Revocations::from_tokens(&tokens), (0, 200)).unwrap();
         for (expires_at, expected) in [(100, true), (200, false), (UNKNOWN_EXPIRY, false)] {
@@ -320,12 +219,9 @@ mod tests {
         let [left, right] = [1, 2].map(|id| add_token(&Revocations::default(), id, 100, 0).unwrap());
         let adopted = left.merge_list(&right).unwrap();
         assert!(adopted.has_uncommitted_entries);
-        let next =
-            left.build_next_version(&adopted, None, 0, Pruning::ByTimeOfDay, 50, false).unwrap().unwrap();
+        let next = left.build_next_version(&adopted, None, 0, true, 50, false).unwrap().unwrap();
         assert!(next.contains_token(1, 100) && next.contains_token(2, 100));
         assert_eq!((next.version, next.has_uncommitted_entries), (51, false));
-        assert!(
-            next.build_next_version(&adopted, None, 0, Pruning::ByTimeOfDay, 50, false).unwrap().is_none()
-        );
+        assert!(next.build_next_version(&adopted, None, 0, true, 50, false).unwrap().is_none());
     }
 }
