@@ -115,6 +115,7 @@ impl NodeContext {
 
     /// A revocation takes precedence over an undecided `expiry_result`.
     fn complete_check(&self, token: &VerifiedToken, expiry_result: Result<()>) -> Result<()> {
+        self.membership.revocations.require_first_copy()?;
         self.check_key(token.key)?;
         let RevocationKey { id, expires_at } = token.get_revocation_key();
         match expiry_result {

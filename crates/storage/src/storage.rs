@@ -173,6 +173,11 @@ impl Storage {
     pub fn put_metadata(&self, key: &[u8], value: Option<&[u8]>) -> LogPosition {
         let mut batch = StateBatch::new();
         batch.add_operation((key, value));
+        self.update_metadata(batch)
+    }
+
+    /// Atomically writes the keys of `batch` as node metadata.
+    pub fn update_metadata(&self, batch: StateBatch) -> LogPosition {
         self.engine.log.append_record(Record::new(&Header::UpdateMetadata, batch.operations.into()))
     }
 

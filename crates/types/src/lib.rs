@@ -17,10 +17,6 @@ pub use repository::{
 
 use serde::{Deserialize, Serialize};
 
-/// The most revocations that a cluster has after a restore, whose export directory may have served several clusters.
-/// Such a list leaves room for the cluster map under the lowest `max_refs_size`.
-pub const MAX_RESTORED_REVOCATION_COUNT: usize = 150_000;
-
 /// Orders the records of one node's log. A later record has a greater position.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogPosition(pub u64);

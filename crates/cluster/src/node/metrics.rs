@@ -125,6 +125,11 @@ impl Collector for ClusterCollector {
                 cluster.context.membership.count_foreign_peers() as u64,
             ),
             (
+                "revoked_tokens",
+                "Entries in the revocation log",
+                cluster.context.membership.revocations.get_log().count_entries() as u64,
+            ),
+            (
                 "missing_repositories",
                 "Repositories that a seat copy could not read",
                 cluster.context.membership.count_missing_repositories() as u64,

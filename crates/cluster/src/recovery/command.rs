@@ -109,7 +109,8 @@ impl MembershipDriver {
             // The list of a returning disk must not replace one with later revocations.
             let mut revocations = context.membership.view.load().state.revocations.clone();
             Arc::make_mut(&mut revocations).version = map.version.max(revocations.version + 1);
-            self.broadcast_update(Some(map.clone()), Some(revocations)).await?;
+            let revocations = (!context.membership.revocations.has_batch()).then_some(revocations);
+            self.broadcast_update(Some(map.clone()), revocations).await?;
             map.version
         } else {
             self.update_map(credential, |map| Ok(Some(plan.edit_map(map, generation)?))).await?

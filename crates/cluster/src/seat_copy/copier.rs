@@ -93,12 +93,15 @@ impl MembershipDriver {
         let exports = try_join_all(requests).await?;
         for ((node, _), export) in sources.assumptions.iter().zip(&exports) {
             let is_outdated = || {
-                let state = &self.context.membership.view.load().state;
-                state.get_map_version() < export.map_version
-                    || state.revocations.version < export.revocation_version
+                let membership = &self.context.membership;
+                membership.view.load().state.get_map_version() < export.map_version
+                    || membership.get_revocation_version() < export.revocation_version
             };
             if is_outdated() {
                 self.fetch_state(*node).await?;
+            }
+            if is_outdated() && self.context.has_version(refquorum_types::ClusterVersion::V7) {
+                self.fetch_revocations(*node).await?;
             }
             if is_outdated() {
                 return Err(format!("source {node} has lost its state").into());

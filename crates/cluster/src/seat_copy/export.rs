@@ -191,7 +191,7 @@ impl MembershipDriver {
             value,
             occupancy,
             map_version: state.get_map_version(),
-            revocation_version: state.revocations.version,
+            revocation_version: self.context.membership.get_revocation_version(),
         })
     }
 

@@ -12,7 +12,7 @@ use super::json_object::JsonObject;
 use super::parse_oid_field;
 use crate::call::Call;
 use crate::error::{Error, Result};
-use crate::response::{Response, build_empty_response, build_json_response};
+use crate::response::{JSON_TYPE, Response, build_empty_response, build_json_response, build_response};
 use crate::token::{Claims, Grant, RefPattern, WriteScope};
 
 const DEFAULT_TTL_SECONDS: u64 = 3600;
@@ -99,10 +99,19 @@ struct RevocationList {
     (status = 200, description = "Sorted by id", body = RevocationList),
 ))]
 pub(crate) async fn list_revocations(call: &Call<'_>) -> Result<Response> {
-    let tokens = call.server.cluster.membership.list_revoked_tokens().await?.into_iter();
-    let revocations =
-        tokens.map(|(id, expires_at)| Revocation { id: format!("{id:032x}"), expires_at }).collect();
-    Ok(build_json_response(StatusCode::OK, &RevocationList { revocations }))
+    let listing = call.server.cluster.membership.list_revoked_tokens().await?;
+    let write_json = move |_: &_, output: &mut dyn std::io::Write| {
+        let build_entry = |(id, expires_at)| Revocation { id: format!("{id:032x}"), expires_at };
+        output.write_all(br#"{"revocations":"#)?;
+        let mut serializer = serde_json::Serializer::new(&mut *output);
+        let entries = listing.iterate_tokens().map(build_entry);
+        serde::Serializer::collect_seq(&mut serializer, entries).map_err(std::io::Error::from)?;
+        Ok(output.write_all(b"}")?)
+    };
+    let repository = refquorum_types::RepositoryId::SYSTEM;
+    let body =
+        call.server.blocking_tasks.stream_output(&repository, call.request_id.as_str(), write_json).await?;
+    Ok(build_response(StatusCode::OK, JSON_TYPE, body))
 }
 
 /// Has one of `token`, `id` and `revocations`.
@@ -136,7 +145,7 @@ pub(crate) async fn revoke_token(call: &Call<'_>) -> Result<Response> {
 /// Makes a revocation with an unknown outcome take effect, even if the node that was to propose it has stopped.
 pub(crate) async fn keep_revocation(call: &Call<'_>) {
     if let Ok(tokens) = call.parse_json().await.and_then(|request| parse_revocation(call, request)) {
-        call.server.cluster.membership.keep_revocation(&tokens).await;
+        call.server.cluster.membership.keep_revocation(call.credential, &tokens).await;
     }
 }
 

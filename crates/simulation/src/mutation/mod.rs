@@ -16,6 +16,8 @@ pub const PROTOCOL_MUTATIONS: &[&[Mutation]] = &[faults::MUTATIONS, rules::MUTAT
 pub enum Expectation {
     /// A random schedule violates a safety property.
     Unsafe,
+    /// A random schedule with this seed or a later one violates a safety property.
+    UnsafeFromSeed(u64),
     /// The script with this name violates a safety property.
     UnsafeInScript(&'static str),
     /// A random schedule violates a safety or liveness property.
@@ -83,6 +85,9 @@ impl Mutation {
         let count = schedule_count.to_string();
         match self.expectation {
             Expectation::UnsafeInScript(name) => command.args(["script", name]),
+            Expectation::UnsafeFromSeed(seed) => {
+                command.args(["run", "--count", &count, "--safety-only", "--first-seed", &seed.to_string()])
+            }
             Expectation::Stuck => command.args(["run", "--count", &count]),
             Expectation::Unsafe | Expectation::Harmless => {
                 command.args(["run", "--count", &count, "--safety-only"])
