@@ -35,6 +35,7 @@ pub enum Operation {
     CommitCreation,
     CommitRetry,
     TokenIssue,
+    TokenRevocation,
     RepositoryCreation,
     RepositoryRename,
     RepositoryDeletion,

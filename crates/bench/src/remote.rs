@@ -217,6 +217,13 @@ impl<'a> Remote<'a> {
         self.post_json::<TokenBody>(["/api/v1/tokens", "", "", ""], &body, 201).await.map(|body| body.token)
     }
 
+    pub async fn revoke_tokens(&self, body: &serde_json::Value) -> Result<(), Failure> {
+        let (path, body) = (["/api/v1/tokens/revoke", "", "", ""], body.to_string());
+        let request =
+            Request { method: "POST", path, token: self.token, headers: JSON_HEADERS, body: body.as_bytes() };
+        self.pool.send_write(&request, |response| get_body(response, 204).map(drop)).await
+    }
+
     /// Runs one collection with retention 0 and returns the number of removed objects.
     pub async fn collect_garbage(&self) -> Result<u64, Failure> {
         #[derive(Deserialize)]

@@ -7,6 +7,7 @@ mod main_branch;
 mod options;
 mod pushes;
 mod reads;
+mod revocations;
 mod setup;
 mod verification;
 
@@ -130,6 +131,7 @@ impl Workload<'_> {
     ) -> Result<()> {
         let run = self.run;
         run.report_value("load", options);
+        self.set_up_revocations(options)?;
         let connection_count = run.connection_limit.saturating_sub(reserved_connection_count);
         let create_group = |name, thread_count, connection_percent: usize| WorkerGroup {
             name,
@@ -189,6 +191,10 @@ impl Workload<'_> {
                     rate,
                     stop,
                 )
+            }),
+            Box::new(|stop| {
+                let rate = options.revocation_rate;
+                self.send_revocations(create_group("revocation", count_threads(rate, 2000.0), 2), rate, stop)
             }),
             Box::new(|stop| git_clients.send_pushes(stop)),
         ];

@@ -58,6 +58,13 @@ pub struct LoadOptions {
     /// Blobless clones per second, in addition to --read-rate
     #[arg(long, default_value = "0", default_value_if("is_large", "true", "0.1"), value_parser = parse_rate, value_name = "RATE")]
     pub blobless_clone_rate: f64,
+    /// Tokens per second that are issued and then revoked. The standard load has none, so that its figures stay
+    /// comparable; 5.6 is 20,000 per hour
+    #[arg(long, default_value = "0", value_parser = parse_rate, value_name = "RATE")]
+    pub revocation_rate: f64,
+    /// Random token ids that are revoked before the load. The cluster keeps them permanently
+    #[arg(long = "revoked-tokens", default_value = "0", value_name = "N")]
+    pub revoked_token_count: usize,
     /// Upper limit of the pack size distribution, in bytes
     #[arg(long, default_value = "4000000", value_parser = parse_count, value_name = "BYTES")]
     pub max_push_size: usize,
