@@ -1,7 +1,10 @@
-//! Faults around the replication protocol that the simulation must detect. Release 0.1.0 had each of them.
+//! Faults around the replication protocol that the simulation must detect. Release 0.1.0 had all but those of
+//! the revocation log.
 
-use refquorum_simulation::mutation::Expectation::{Stuck, Unsafe};
+use refquorum_simulation::mutation::Expectation::{Stuck, Unsafe, UnsafeFromSeed};
 use refquorum_simulation::mutation::Mutation;
+
+use crate::FIRST_CLOCK_SEED;
 
 pub const MUTATIONS: &[Mutation] = &[
     Mutation {
@@ -68,6 +71,20 @@ pub const MUTATIONS: &[Mutation] = &[
             "cluster/seat_copy/table_copy",
             "sources.iter().enumerate()",
             "sources.iter().enumerate().take(1)",
+        ]],
+    },
+    Mutation {
+        name: "revocation-log-skips-missed-batches",
+        expectation: UnsafeFromSeed(FIRST_CLOCK_SEED),
+        substitutions: &[["membership/revocation/log", "self.previous_id == position.id && ", ""]],
+    },
+    Mutation {
+        name: "revocation-log-stores-no-entries",
+        expectation: UnsafeFromSeed(FIRST_CLOCK_SEED),
+        substitutions: &[[
+            "cluster/cluster_view/revocation/records",
+            "build_record(new, last_chunk, &sequences)",
+            "build_record(new, &last_chunk[..0], &sequences)",
         ]],
     },
     Mutation {

@@ -8,6 +8,7 @@ mod excluded_bundles;
 mod recovery;
 mod renames;
 mod retention;
+mod revocations;
 mod seats;
 mod tokens;
 mod truncations;
