@@ -38,6 +38,7 @@ mod seat_copy;
 mod settings;
 mod size_limit;
 mod transaction;
+mod verification;
 mod weight;
 
 pub use ballot::{Ballot, BallotClock, Priority};

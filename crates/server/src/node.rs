@@ -10,6 +10,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::blocking::BlockingTasks;
 use crate::budget::Budgets;
+use crate::clone_queue::CloneQueues;
 use crate::connection::{ConnectionTable, Executors};
 use crate::error::NodeError;
 use crate::hot_repositories::HotRepositories;
@@ -75,6 +76,7 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         metrics: Metrics::new(&cluster),
         budgets: Budgets::new(&cluster.context.config, cluster.context.memory_budget.clone()),
         blocking_tasks: BlockingTasks::new(cluster.clone()),
+        clone_queues: CloneQueues::new(cluster.context.config.worker_threads),
         hot_repositories: HotRepositories::new(
             cluster.context.config.worker_threads,
             cluster.repositories.has_contention.clone(),
