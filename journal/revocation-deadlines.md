@@ -1,5 +1,7 @@
 # Pruning revocations by a deadline in the token's id
 
+[The log](revocation-log.md) has since replaced the list, its limits and its costs. The deadlines and the age remain.
+
 ## Problem
 
 The list is bounded, so it replaces pruned entries by a summary, and rejects every token that the summary covers. The summary was the latest pruned expiry.

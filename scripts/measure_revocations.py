@@ -38,7 +38,9 @@ def read_sent_bytes(pids: set[int]) -> dict[str, int]:
     output = subprocess.check_output(["ss", "-tinpOH"], text=True)
     pattern = r"(\S+ +\S+) +users:.*?pid=(\d+).*bytes_sent:(\d+)"
     rows = re.findall(pattern, output)
-    return {" ".join(key.split()): int(size) for key, pid, size in rows if int(pid) in pids}
+    return {
+        " ".join(key.split()): int(size) for key, pid, size in rows if int(pid) in pids
+    }
 
 
 def sum_increase(old: dict[str, int], new: dict[str, int]) -> int:
@@ -56,7 +58,9 @@ def main() -> None:
     token = cluster["admin_token"]
     for first_index in range(0, arguments.token_count, BATCH_LENGTH):
         length = min(BATCH_LENGTH, arguments.token_count - first_index)
-        post_revocation(urls[0], token, {"revocations": [build_entry() for _ in range(length)]})
+        post_revocation(
+            urls[0], token, {"revocations": [build_entry() for _ in range(length)]}
+        )
     for url in urls:
         post_revocation(url, token, build_entry())
     time.sleep(IDLE_SECONDS)

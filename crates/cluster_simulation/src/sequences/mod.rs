@@ -4,6 +4,7 @@ mod addresses;
 mod catalog;
 mod clocks;
 mod declarations;
+mod endorsements;
 mod excluded_bundles;
 mod recovery;
 mod renames;
@@ -13,6 +14,7 @@ mod seats;
 mod tokens;
 mod truncations;
 pub mod upgrade;
+mod write_rules;
 
 use std::rc::Rc;
 use std::time::Duration;

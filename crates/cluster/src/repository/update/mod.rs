@@ -3,6 +3,7 @@
 //! | stage | job |
 //! | --- | --- |
 //! | [`admit`] | Rejects malformed and stale commands before their pack is read, and waits for capacity. |
+//! | [`endorsed`] | Commits a small update without a barrier, in place of the later stages, if it passes every check. |
 //! | [`validate`] | Checks the pack and the new values. It has no [`ConfirmedRepository`], so it stores nothing. |
 //! | [`replicate`] | Stores the pack, and copies objects between this replica and a majority. |
 //! | [`policy`] | Checks the commands against the settings, in the snapshot of each transaction. |
@@ -10,6 +11,8 @@
 
 mod admit;
 mod commit;
+mod endorsed;
+mod fast_forward;
 mod large_updates;
 mod policy;
 mod replicate;
@@ -23,7 +26,7 @@ use std::sync::Arc;
 use refquorum_git::{Error as GitError, ObjectKind, PackData, ShortagePolicy};
 use refquorum_replication::{Command, Guard, ReadError, Rejection, Selector, Value};
 use refquorum_storage::Pin;
-use refquorum_types::{ObjectId, RefName};
+use refquorum_types::{Actor, ObjectId, RefName};
 use smallvec::SmallVec;
 
 use self::large_updates::MAX_SMALL_SIZE;
@@ -48,13 +51,25 @@ pub struct Writer {
     namespace_prefixes: SmallVec<[Arc<str>; 2]>,
     /// Set for an administrator's import. See [`refquorum_git::CheckLevel::for_import`].
     pub is_import: bool,
+    /// Set for an admin token, which `read_only` and `protected_refs` do not bind.
+    pub is_admin: bool,
+    /// Replaces the credential's token in the history and in events, for an update on behalf of several tokens.
+    pub actor_override: Option<Option<Arc<Actor>>>,
 }
 
 impl Writer {
     /// `proxied_write` is the extension of a request that a peer has proxied.
     pub fn new(credential: Credential, proxied_write: Option<ProxiedWrite>) -> Self {
         let (limited_prefixes, namespace_prefixes) = Default::default();
-        Self { credential, proxied_write, limited_prefixes, namespace_prefixes, is_import: false }
+        Self {
+            credential,
+            proxied_write,
+            limited_prefixes,
+            namespace_prefixes,
+            is_import: false,
+            is_admin: false,
+            actor_override: None,
+        }
     }
 }
 
@@ -81,6 +96,10 @@ pub enum RefError {
     NotCommit { oid: ObjectId, kind: ObjectKind },
     #[error("deleting the default branch is not allowed")]
     DeletesDefaultBranch,
+    #[error("protected ref: only an admin token can {action}")]
+    Protected { action: &'static str },
+    #[error("read-only repository: only an admin token can write while read_only is set")]
+    ReadOnly,
     #[error("the repository's refs exceed the limit of {max_size} bytes; delete some before creating more")]
     TooManyRefs { max_size: usize },
     #[error(
@@ -114,6 +133,8 @@ struct Update<'a> {
     has_barrier: bool,
     /// Set once a read has covered all refs, which makes a missing object final.
     has_full_barrier: bool,
+    /// The indexes in `results` of the commands that are known to be fast-forwards.
+    fast_forward_indexes: foldhash::HashSet<usize>,
     turn: Option<Turn<'a>>,
     pins: Vec<Pin>,
     stored_pack: StoredPack,
@@ -173,7 +194,17 @@ impl Repository {
 
 impl Update<'_> {
     async fn run_stages(&mut self, pack: Option<PackData>) -> Result<()> {
-        let permits = self.admit_commands(!matches!(pack, Some(PackData::File(_)))).await?;
+        let is_small = !matches!(pack, Some(PackData::File(_)));
+        let may_use_endorsements = self.may_use_endorsements(pack.as_ref());
+        let mut permits = self.admit_commands(is_small, may_use_endorsements).await?;
+        if may_use_endorsements && !self.repository.has_confirmed_root() {
+            if self.commit_with_endorsements(pack.as_ref()).await? {
+                permits.record_commit();
+                return Ok(());
+            }
+            drop((permits, self.turn.take()));
+            permits = self.admit_commands(is_small, false).await?;
+        }
         let confirmed = &self.repository.confirm_write(self.writer.credential).await?;
         let scope = if pack.is_some() { SearchScope::AllSeats } else { SearchScope::Majority };
         if let Some(data) = pack.filter(|_| !self.commands.is_empty())
