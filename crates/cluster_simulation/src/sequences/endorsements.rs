@@ -161,7 +161,7 @@ fn check_missed_revocation(issuer_id: Option<u128>) {
                 .network
                 .blocked_requests
                 .lock()
-                .extend([(node, "/fetch-state"), (node, "/offer-state")]);
+                .extend([(node, "/fetch-revocations"), (node, "/offer-revocations")]);
         }
         simulation.set_loss_filter(|_, receiver, message| reveals_revocation(receiver, message));
         let tokens = [(issuer_id.unwrap_or(TOKEN_ID), compute_expiry_time().as_secs() + 1)];
