@@ -9,7 +9,10 @@ mod cache;
 mod compaction;
 mod file;
 mod index;
+mod parallel;
 mod selection;
+mod shortage;
+mod similarity;
 mod update;
 
 pub(crate) use cache::SnapshotCache;
@@ -17,6 +20,7 @@ pub use cache::SnapshotOptions;
 use file::{Snapshot, SnapshotKey};
 use refquorum_types::ObjectId;
 use selection::Selection;
+use shortage::retry_on_shortage;
 use update::MissingObjects;
 
 use super::writer::{EntryFormat, PackOutput, WAITING_KEEPALIVE_INTERVAL, write_entries};
@@ -44,7 +48,9 @@ pub(super) fn write_snapshot_pack(
     let Some(selection) = select_objects(cache, reader, specification, &mut output)? else {
         return Ok(false);
     };
-    let list = list_objects(reader, specification, Some(&selection), &mut || output.keep_alive())?;
+    let list = retry_on_shortage(reader, &mut output, |output| {
+        list_objects(reader, specification, Some(&selection), &mut || output.keep_alive())
+    })?;
     output.write_bytes(&encode_pack_header((list.objects.len() + selection.count_objects()) as u32))?;
     // The commit comes first, as in Git's packs. No listed object has a delta base in the selection.
     write_entries(reader, &list, &specification.options, EntryFormat::Git, &mut output)?;
@@ -96,6 +102,16 @@ fn select_tree<'a>(
     if cache.find_snapshot(key).is_none() && update::is_small_tree(cache, reader, tree, output)? {
         return Ok(None);
     }
+    retry_on_shortage(reader, output, |output| select_large_tree(cache, reader, key, tree, output))
+}
+
+fn select_large_tree<'a>(
+    cache: &SnapshotCache,
+    reader: &ObjectReader<'a>,
+    key: SnapshotKey,
+    tree: ObjectId,
+    output: &mut PackOutput<'_>,
+) -> Result<Option<Selection<'a>>> {
     for _ in 0..MAX_ATTEMPT_COUNT {
         let Some(snapshot) = cache.open_snapshot(key) else { break };
         let root = match add_tree(cache, reader, &snapshot, tree, output) {
@@ -104,7 +120,11 @@ fn select_tree<'a>(
         };
         snapshot.index.write().record_root(root);
         let selection = Selection::from_roots(reader, snapshot, &[root])?;
-        compaction::compact_if_due(cache, &selection);
+        if let Some(replacement) = compaction::compact_if_due(cache, &selection)
+            && let Some(root) = replacement.find_row(&tree)
+        {
+            return Selection::from_roots(reader, replacement, &[root]).map(Some);
+        }
         return Ok(Some(selection));
     }
     Ok(None)
@@ -125,8 +145,12 @@ fn add_tree(
         {
             missing.append_objects(cache, reader, snapshot, output)?;
             return Ok(snapshot.find_row(&tree).expect("the update has appended the tree"));
+        } else if bulk_guard.is_some() {
+            parallel::prefetch_trees(reader, snapshot, tree, output)?;
+            max_count = usize::MAX;
+            continue;
         }
-        // The first keepalive starts the response, after which a refusal cannot be an HTTP status.
+        // The first keepalive starts the response, after which a shortage of memory means a wait.
         reader.reservation.map_or(Ok(()), |reservation| reservation.reserve_headroom())?;
         while bulk_guard.is_none() {
             bulk_guard = snapshot.bulk_lock.try_lock_for(WAITING_KEEPALIVE_INTERVAL);
@@ -135,6 +159,6 @@ fn add_tree(
             }
         }
         snapshot.check_open()?;
-        max_count = usize::MAX;
+        max_count = MAX_CONCURRENT_UPDATE_COUNT;
     }
 }
