@@ -53,3 +53,9 @@ Moving them to disk would save their memory at the price of a disk read in a tok
 
 A node used to add such tokens to its own list, and commit them with its own authority. A cut-off node could thus revoke tokens for an admin token
 that was itself revoked. It now stores the request with its credential. Version 6 has no key for that, so there it only checks its own list.
+
+## Review
+
+The size limit of a repository counts the growth of each register, and not what the same transaction frees. With a list above half of
+`max_refs_size`, such as 150,000 entries at 8 MiB, the first batch was refused, and so was every revocation after `cluster upgrade`.
+That batch is now exempt from the limit.

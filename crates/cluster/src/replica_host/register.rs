@@ -12,7 +12,7 @@ use smallvec::smallvec;
 use super::intents::{Intent, Intents};
 use super::register_space::RegisterChange;
 use super::{ReadOptions, ReplicaHost};
-use crate::cluster_view::{MAP_REGISTER, Membership};
+use crate::cluster_view::{MAP_REGISTER, Membership, REVOCATION_REGISTER};
 use crate::credential::RevocationKey;
 use crate::encoding::decode_value;
 use crate::rpc::{Rpc, RpcResult, Service};
@@ -134,6 +134,9 @@ impl Rpc for AuthorizedSwap {
                 })
                 .collect(),
             removes_descendants: swap.removes_descendants,
+            // The first batch of revocations replaces their list, but the limit would count both.
+            ignores_size_limit: swap.repository == RepositoryId::SYSTEM
+                && second_swap.as_ref().is_some_and(|seal| seal.name.as_str() == REVOCATION_REGISTER),
             actor,
             latest_transaction: Some(latest_transaction.clone()),
             authorization: token.map(|_| replicas.build_authorization(&handle, is_token_valid.clone())),
