@@ -59,6 +59,19 @@ The settlement of a withdrawn creation leaves a tombstone of its first name, als
 An endorsed update uses neither. But docs/api.md promises that no waiting update is proposed after a revocation is acknowledged, and a write with a barrier can wait after it: for its turn, the lock of large
 updates, a copy of objects, or the next step of an admin request. The wait can go once `ConfirmedRepository::propose_update` and `AuthorizedSwap` set `conditions` too, without an attachment.
 They must then stop relying on the confirmation in one cluster version, and the revocation stop waiting in the next, unless both changes are part of version 7.
+That is not built: a transaction of over 131,072 units of weight exceeds the memory for waiting messages, and `Conditions` has one credential, so it cannot cover a batch of several clients.
+The wait delays a revocation only while a node is unreachable.
+
+## Further kinds of writes
+
+| Write | Why it had a barrier | Now |
+| --- | --- | --- |
+| With an idempotency key | To date its receipt, and before `upgrade_required` | Version 7 needs neither. The transaction expects the register of receipts, so its commit proves that the local search was current. |
+| A new annotated tag | Only stored tags could be peeled. | It is peeled through the validation's overlay of the pack. |
+| Under `max_stored_size` | The insertion reserved the size. | The coordinator reserves it before the proposal. From its indexing to its commit, a pack can count twice. |
+| Over 16 refs | Each value was peeled on the worker. | Each distinct value is peeled once, and over 16 on a blocking thread. |
+
+A JSON commit without a key was listed here too, but had no barrier of its own.
 
 ## Figures
 
@@ -92,8 +105,7 @@ Seeds 10,000 to 10,599 of the whole-node simulation passed, as did the reproduct
 
 ## Not built
 
-- **Small writes that keep the barrier:** JSON commits and keyed transactions, which read or date a receipt first; a pack with a new annotated tag, which is peeled only from the store;
-  a pack under `max_stored_size`, whose reservation is part of the insertion; more than 16 refs or 32 prerequisites; repositories without `has_only_valid_objects`; writes of the catalog and the map.
+- **Small writes that keep the barrier:** those with more than 32 prerequisites, which each endorser looks up under its replica's lock; repositories without `has_only_valid_objects`; writes of the catalog and the map.
 - **Promises as endorsements.** An update that needs a Prepare sends its Accept unconfirmed all the same. That costs frames, but no round trip.
 - **Fewer frames.** Endorsements share a frame only within one batch of one replica's events, which is rare at 400 pushes/s. Each goes to all four peers, although the coordinator and the nearest peer would usually suffice.
 - **A spooled pack's barrier** does not overlap its upload.

@@ -15,7 +15,7 @@ use crate::harness::*;
 const BRANCH: &str = "refs/heads/work";
 const FOUNDERS: [&str; 5] = [EAST_1, EAST_2, WEST_1, WEST_2, FAR_1];
 
-fn send_keyed(
+pub fn send_keyed(
     remote: &Remote,
     node_name: &str,
     key: &str,

@@ -252,7 +252,7 @@ fn counts_receipts_against_the_scope_of_their_refs() {
     create_commit(&other_agent, long_name).expect_status(200);
 }
 
-fn read_node_metric(cluster: &TestCluster, node_name: &str, name: &str) -> usize {
+pub fn read_node_metric(cluster: &TestCluster, node_name: &str, name: &str) -> usize {
     let text = cluster.send_request(node_name, "GET", "/metrics", &[], &[]).unwrap().text;
     text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok()).unwrap()
 }

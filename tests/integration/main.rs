@@ -24,6 +24,7 @@ mod dev_tls;
 mod disk_space;
 mod disks;
 mod divergence;
+mod endorsements;
 mod erasure;
 mod erasure_races;
 mod evicted_receipts;

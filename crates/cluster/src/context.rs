@@ -2,6 +2,7 @@
 
 pub(crate) mod diverged_names;
 pub(crate) mod incomplete_replicas;
+pub(crate) mod push_stages;
 
 use std::io;
 use std::sync::Arc;
@@ -49,6 +50,7 @@ pub(crate) struct Counters {
     pub validated_packs: Counter,
     pub endorsed_updates: Counter,
     pub endorsement_fallbacks: Counter,
+    pub stage_durations: push_stages::StageDurations,
     pub collections: Counter,
     pub copied_repositories: Counter,
     pub copied_bytes: Counter,

@@ -121,7 +121,9 @@ impl Call<'_> {
     /// Returns the digest of a write to `repository`, if it has the header.
     pub async fn compute_write_digest(&self, repository: &Repository) -> Result<Option<RequestDigest>> {
         // A barrier precedes `upgrade_required`, because another node may have executed an earlier attempt.
-        if self.head.headers.contains_key(IDEMPOTENCY_KEY_HEADER) {
+        if self.head.headers.contains_key(IDEMPOTENCY_KEY_HEADER)
+            && !self.server.cluster.context.has_version(ClusterVersion::V7)
+        {
             repository.confirm_root().await?;
         }
         self.compute_digest().await

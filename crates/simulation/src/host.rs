@@ -61,6 +61,8 @@ pub(crate) struct Machine {
     pub touched_objects: Option<ObjectSet>,
     /// The transactions whose attachment the node has received, or whose objects it has verified.
     pub verified_ids: BTreeSet<TransactionId>,
+    /// The transactions that have needed endorsements, so that even their coordinator had not stored the attachment.
+    pub unconfirmed_ids: BTreeSet<TransactionId>,
     pub effects: Vec<Effect>,
     pub free_space: FreeSpace,
     /// The epoch that began with the last reboot on an intact disk.
@@ -147,6 +149,7 @@ impl Host for SimulatedHost {
     }
 
     fn reserve_memory(&mut self, message: &Unconfirmed) -> Option<Reservation> {
+        self.machine.borrow_mut().unconfirmed_ids.insert(message.submission.get_transaction().id);
         let reservations = &mut self.machine.borrow_mut().reservations;
         reservations.retain(|reservation| reservation.strong_count() > 0);
         (reservations.len() < MAX_RESERVATION_COUNT).then(|| {
@@ -193,7 +196,8 @@ impl Host for SimulatedHost {
                     required_objects |= build_object_set(old_oids.chain(vote.transaction.collect_oids()));
                     let id = vote.transaction.id;
                     if !vote.transaction.attached_oids.is_empty()
-                        && id.proposer != self.ballot_clock.get_proposer()
+                        && (id.proposer != self.ballot_clock.get_proposer()
+                            || machine.unconfirmed_ids.contains(&id))
                         && !machine.verified_ids.contains(&id)
                     {
                         machine.effects.push(Effect::VoteWithoutVerification);

@@ -74,6 +74,7 @@ impl Node {
             has_large_message: [false; NODE_COUNT],
             touched_objects: None,
             verified_ids: Default::default(),
+            unconfirmed_ids: Default::default(),
             effects: Vec::new(),
             free_space: FreeSpace::Objects,
             reboot_epoch: None,

@@ -101,6 +101,12 @@ impl Collector for ClusterCollector {
         for (name, help, value) in totals {
             encode_metric(&mut encoder, name, help, ConstCounter::new(value))?;
         }
+        let help = "Duration of a stage of a small push";
+        let mut stages =
+            encoder.encode_descriptor("push_stage_seconds", help, None, MetricType::Histogram)?;
+        for (label, histogram) in &counters.stage_durations.0 {
+            histogram.encode(stages.encode_family(&[("stage", *label)])?)?;
+        }
         encode_jobs(&mut encoder, &cluster.context.jobs)?;
         let space = cluster.context.storage.get_disk_space();
         let diverged_count = list_diverged_repositories(&cluster.context.storage).map_or(0, |ids| ids.len());

@@ -12,6 +12,7 @@ use refquorum_types::{NodeId, ObjectFormat, ObjectId, RefName, RefTarget, Reposi
 use smallvec::{SmallVec, smallvec};
 
 use super::Repositories;
+use crate::context::push_stages::PushStage;
 use crate::replica_host::register::select_register;
 use crate::replica_host::{Event, ReadOptions, ReplicaHandle};
 use crate::tables::registers::catalog::{CatalogEntry, ROOT_NAME};
@@ -210,7 +211,11 @@ impl Repository {
         scopes: &[RefName],
     ) -> Result<RefSnapshot> {
         let scopes = if scopes.len() <= MAX_PREPARED_SCOPE_COUNT { scopes } else { &[] };
-        self.run_read(selectors.into_iter().collect(), scopes, self.get_read_options()).await
+        let started_at = tokio::time::Instant::now();
+        let snapshot =
+            self.run_read(selectors.into_iter().collect(), scopes, self.get_read_options()).await?;
+        self.repositories.context.counters.stage_durations.record_stage(PushStage::Advertisement, started_at);
+        Ok(snapshot)
     }
 
     pub(crate) fn get_read_options(&self) -> ReadOptions {

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 
 use refquorum_git::{BuiltCommit, PackData};
 use refquorum_replication::{Command, Guard, Registers, Value};
-use refquorum_types::RefName;
+use refquorum_types::{ClusterVersion, RefName};
 
 use crate::encoding::{decode_for_update, encode_value};
 use crate::tables::registers::receipts::{
@@ -132,8 +132,10 @@ impl Repository {
         digest: RequestDigest,
     ) -> Result<Result<Option<Receipt>, RefRejection>> {
         let now = self.repositories.context.require_expiry_date().await?;
-        // The barrier reveals a suspension of this node, which would date the receipt too early.
-        self.confirm_root().await?;
+        // The barrier reveals a suspension of this node, after which version 6 would expire the receipt too early.
+        if !self.repositories.context.has_version(ClusterVersion::V7) {
+            self.confirm_root().await?;
+        }
         let time = self.repositories.context.estimate_cluster_time();
         let (update, null_oid) = (&updates[0], self.get_object_format().to_hash_kind().null());
         // Without a parent time, any evicted receipt can be that of a duplicate.

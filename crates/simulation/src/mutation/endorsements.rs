@@ -102,6 +102,11 @@ pub(super) const MUTATIONS: &[Mutation] = &[
         expectation: Unsafe,
         substitutions: &[["simulation/host", "prerequisites & !machine.disk.current.objects == 0", "true"]],
     },
+    Mutation {
+        name: "endorsement-retry-skips-verification",
+        expectation: Unsafe,
+        substitutions: &[[MODULE, "into_message(!is_stored)", "into_message(request.is_none())"]],
+    },
     // An objection proves nothing, and waiting messages expire.
     Mutation {
         name: "endorsement-failure-omits-settlement",

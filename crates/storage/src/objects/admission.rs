@@ -82,11 +82,21 @@ impl ObjectStore {
         }
         self.reserve_bytes(pack_bytes, limit)?;
         let result = self.store_pack(pack, Verification::Unbounded);
-        self.unindexed_bytes.lock().insertions.push_back((self.engine.log.get_last_position(), pack_bytes));
+        self.release_bytes(pack_bytes, true);
         result
     }
 
-    fn reserve_bytes(&self, pack_bytes: u64, limit: u64) -> Result<(), InsertError> {
+    /// Ends a [`Self::reserve_bytes`]: at once, or if the pack `may_be_stored`, when the index has counted it.
+    pub fn release_bytes(&self, pack_bytes: u64, may_be_stored: bool) {
+        let unindexed = &mut *self.unindexed_bytes.lock();
+        match may_be_stored {
+            true => unindexed.insertions.push_back((self.engine.log.get_last_position(), pack_bytes)),
+            false => unindexed.total_bytes -= pack_bytes,
+        }
+    }
+
+    /// Counts `pack_bytes` towards the size of the repository, unless that would exceed `limit`.
+    pub fn reserve_bytes(&self, pack_bytes: u64, limit: u64) -> Result<(), InsertError> {
         let unindexed = &mut *self.unindexed_bytes.lock();
         let indexed_position = self.engine.index_queue.get_indexed_position();
         while let Some((_, bytes)) = unindexed.insertions.pop_front_if(|(end, _)| *end <= indexed_position) {

@@ -40,6 +40,12 @@ impl Update<'_> {
         self.commands.iter().map(|(_, command)| command.compute_max_growth()).sum()
     }
 
+    pub(super) fn satisfies_local_guard(&self, snapshot: &GuardedSnapshot) -> bool {
+        self.local_guard.as_ref().is_none_or(|Guard { name, expected }| {
+            snapshot.get_registers().get_value(name.as_str()) == expected.as_ref()
+        })
+    }
+
     pub(super) async fn commit_commands(&mut self, confirmed: &ConfirmedRepository) -> Result<()> {
         let (context, mut superseded_count) = (&confirmed.repositories.context, 0);
         if self.commands.is_empty() {
@@ -57,9 +63,7 @@ impl Update<'_> {
             if permit.has_lost_lock(snapshot.get_registers()) {
                 return Err(build_lock_error());
             }
-            if let Some(Guard { name, expected }) = &self.local_guard
-                && snapshot.get_registers().get_value(name.as_str()) != expected.as_ref()
-            {
+            if !self.satisfies_local_guard(&snapshot) {
                 self.reject_commands(vec![(self.commands.len() - 1, Rejection::Stale { actual: None })]);
                 continue;
             }

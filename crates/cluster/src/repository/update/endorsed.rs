@@ -5,16 +5,18 @@
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use refquorum_git::{ObjectKind, PackData, ShortagePolicy};
+use refquorum_git::{Error as GitError, IndexedPack, ObjectKind, PackData, ShortagePolicy};
 use refquorum_replication::{UpdateOutcome, Value};
-use refquorum_storage::{Pin, get_stored_size};
+use refquorum_storage::{ObjectStore, Pin, get_stored_size};
 use refquorum_types::{ClusterVersion, ObjectId, RefTarget};
+use tokio::time::Instant;
 
 use super::Update;
 use super::large_updates::MAX_SMALL_SIZE;
 use super::replicate::list_sorted_oids;
 use super::validate::{MAX_INLINE_UPDATE_COUNT, allows_kind};
 use crate::Result;
+use crate::context::push_stages::PushStage;
 use crate::object_transfer::attachment::{MAX_INLINE_PACK_SIZE, encode_attachment};
 use crate::replica_host::endorsements::Conditions;
 
@@ -26,10 +28,24 @@ const MAX_PREREQUISITE_COUNT: usize = 32;
 struct UnstoredObjects {
     attachment: Bytes,
     attached_oids: Vec<ObjectId>,
-    attached_kinds: HashMap<ObjectId, ObjectKind>,
+    /// The bytes that the attachment adds to the repository, at most.
+    stored_size: u64,
     /// The stored objects that the attachment or the commands need.
     prerequisites: Vec<ObjectId>,
     pins: Vec<Pin>,
+}
+
+/// The part of a repository's `max_stored_size` that an unstored pack holds.
+struct SizeReservation<'a> {
+    objects: &'a ObjectStore,
+    size: u64,
+    may_be_stored: bool,
+}
+
+impl Drop for SizeReservation<'_> {
+    fn drop(&mut self) {
+        self.objects.release_bytes(self.size, self.may_be_stored);
+    }
 }
 
 impl Update<'_> {
@@ -42,8 +58,6 @@ impl Update<'_> {
             && !self.repository.has_confirmed_root()
             && pack.is_none_or(is_inline)
             && self.size <= MAX_SMALL_SIZE
-            && self.commands.len() <= MAX_INLINE_UPDATE_COUNT
-            && self.local_guard.is_none()
             && self.repository.entry.has_only_valid_objects
             && !handle.objects.has_damaged_objects()
             && repositories.replicas.list_spare_incomplete_replicas(&handle.id).is_none()
@@ -57,23 +71,31 @@ impl Update<'_> {
         let Ok(snapshot) = repository.take_snapshot() else { return Ok(false) };
         let erasure_count = repository.handle.transfer.gate.get_erasure_count();
         if self.commands.is_empty()
-            || !self.allows_unstored_objects(&snapshot.settings, pack.is_some())
+            || !self.satisfies_local_guard(&snapshot)
+            || !self.allows_unstored_objects(&snapshot.settings)
             || !self.is_within_scope_limits()
             || self.check_space_for_refs().is_err()
         {
             return Ok(false);
         }
-        let Some(UnstoredObjects { attachment, attached_oids, mut prerequisites, pins: _pins, .. }) =
+        let (counters, started_at) = (&repository.repositories.context.counters, Instant::now());
+        let Some(UnstoredObjects { attachment, attached_oids, mut prerequisites, stored_size, pins: _pins }) =
             self.validate_in_memory(pack).await
         else {
             return Ok(false);
         };
+        counters.stage_durations.record_stage(PushStage::Validation, started_at);
         let Some(permit) = repository.admit_without_lock(self.size, self.compute_max_growth()).await? else {
             return Ok(false);
         };
         self.remove_committed_oids(&mut prerequisites);
         if prerequisites.len() > MAX_PREREQUISITE_COUNT {
             return Ok(false);
+        }
+        let (objects, mut size_reservation) = (&*repository.handle.objects, None);
+        if let Some(limit) = snapshot.settings.max_stored_size.filter(|_| stored_size > 0) {
+            let Ok(()) = objects.reserve_bytes(stored_size, limit) else { return Ok(false) };
+            size_reservation = Some(SizeReservation { objects, size: stored_size, may_be_stored: true });
         }
         let (request, intent) = self.build_transaction(snapshot, &permit, attachment, attached_oids).await;
         self.declare_intent(&intent).await?;
@@ -83,11 +105,15 @@ impl Update<'_> {
             prerequisites,
             cluster_time: repository.repositories.context.estimate_cluster_time(),
         };
-        let counters = &repository.repositories.context.counters;
-        match repository.propose_unconfirmed_update(request, &conditions).await {
+        let started_at = Instant::now();
+        let outcome = repository.propose_unconfirmed_update(request, &conditions).await;
+        counters.stage_durations.record_stage(PushStage::Commit, started_at);
+        match outcome {
             UpdateOutcome::Committed => {}
             UpdateOutcome::Rejected(_) | UpdateOutcome::Superseded => {
                 counters.endorsement_fallbacks.inc();
+                // The insertion after the barrier reserves the size again.
+                size_reservation.iter_mut().for_each(|reservation| reservation.may_be_stored = false);
                 return Ok(false);
             }
             UpdateOutcome::Refused => return Err(repository.build_refusal()),
@@ -98,59 +124,76 @@ impl Update<'_> {
         Ok(true)
     }
 
-    /// Checks the pack and the new values, and adds the peeled targets of stored tags.
-    async fn validate_in_memory(&mut self, pack: Option<&PackData>) -> Option<UnstoredObjects> {
-        let repository = self.repository;
-        let mut objects = match pack {
+    /// Checks the pack and the new values, and adds the peeled targets of tags.
+    async fn validate_in_memory(&mut self, data: Option<&PackData>) -> Option<UnstoredObjects> {
+        let (repository, mut objects) = (self.repository, UnstoredObjects::default());
+        let pack = match data {
             Some(PackData::Memory(bytes)) => {
                 let _permit = repository.handle.admission.wait_for_worker().await;
-                self.validate_attachment(bytes.clone())?
+                Some(self.validate_attachment(bytes.clone(), &mut objects)?)
             }
             Some(PackData::File(_)) => return None,
-            None => UnstoredObjects::default(),
+            None => None,
         };
-        let mut stored_oids = self.list_oids(|command| &command.new);
-        stored_oids.retain(|oid| !objects.attached_kinds.contains_key(oid));
-        if !stored_oids.is_empty() {
+        let entries = pack.iter().flat_map(|pack| &pack.manifest.entries);
+        let mut targets: HashMap<_, _> = entries
+            .filter(|entry| entry.header.kind != ObjectKind::Tag)
+            .map(|entry| (entry.oid, (entry.header.kind, RefTarget { oid: entry.oid, peeled: None })))
+            .collect();
+        let mut other_oids = self.list_oids(|command| &command.new);
+        other_oids.retain(|oid| !targets.contains_key(oid));
+        other_oids.sort_unstable();
+        other_oids.dedup();
+        if !other_oids.is_empty() {
+            let mut stored_oids = other_oids.clone();
+            stored_oids.retain(|oid| objects.attached_oids.binary_search(oid).is_err());
             objects.prerequisites.extend(&stored_oids);
             objects.pins.push(repository.pin_objects(stored_oids).await.ok().filter(Pin::is_complete)?);
+            let other_targets = self.peel_targets(pack, other_oids).await.ok()?;
+            targets.extend(other_targets.into_iter().map(|(kind, target)| (target.oid, (kind, target))));
         }
-        let level = repository.select_check_level(self.writer.is_import);
         for (_, command) in &mut self.commands {
             let Some(oid) = command.new.as_ref().and_then(Value::get_oid) else { continue };
-            let (kind, target) = match objects.attached_kinds.get(&oid) {
-                // Only a stored tag can be peeled.
-                Some(ObjectKind::Tag) => return None,
-                Some(kind) => (*kind, RefTarget { oid, peeled: None }),
-                None => repository.get_reader().peel_new_target(&oid, level).ok()?,
-            };
+            let (kind, target) = targets[&oid];
             command.new = Some(allows_kind(&command.name, kind).then_some(Value::Object(target))?);
         }
         Some(objects)
     }
 
-    fn validate_attachment(&self, bytes: Bytes) -> Option<UnstoredObjects> {
+    /// `oids` are pinned or in `pack`.
+    async fn peel_targets(
+        &self,
+        pack: Option<IndexedPack>,
+        oids: Vec<ObjectId>,
+    ) -> Result<Vec<(ObjectKind, RefTarget)>, GitError> {
+        let (repository, is_inline) = (self.repository.clone(), oids.len() <= MAX_INLINE_UPDATE_COUNT);
+        let level = repository.select_check_level(self.writer.is_import);
+        let peel_all = move || match &pack {
+            Some(pack) => repository.get_reader().peel_unstored_targets(pack, &oids, level),
+            None => oids.iter().map(|oid| repository.get_reader().peel_new_target(oid, level)).collect(),
+        };
+        if is_inline { peel_all() } else { self.repository.repositories.context.run_blocking(peel_all).await }
+    }
+
+    /// Returns the validated pack, and describes it in `objects`.
+    fn validate_attachment(&self, bytes: Bytes, objects: &mut UnstoredObjects) -> Option<IndexedPack> {
         let (repository, context) = (self.repository, &self.repository.repositories.context);
         let reservation = context.memory_budget.create_reservation(ShortagePolicy::Fail);
-        let (pack, pin) = self.validate_inline_pack(bytes, &reservation).ok()??.into_parts();
+        let (mut pack, pin) = self.validate_inline_pack(bytes, &reservation).ok()??.into_parts();
         if pack.manifest.entries.is_empty() {
-            return Some(UnstoredObjects::default());
+            return Some(pack);
         }
-        let size = get_stored_size(&pack);
+        let stored_size = get_stored_size(&pack);
         // A pushed pack has a stricter limit than the attachment as which it will be stored.
-        repository.check_pack_space(context.storage.get_disk_space(), size).ok()?;
-        repository.check_peer_space(size).ok()?;
-        Some(UnstoredObjects {
+        repository.check_pack_space(context.storage.get_disk_space(), stored_size).ok()?;
+        repository.check_peer_space(stored_size).ok()?;
+        *objects = UnstoredObjects {
             attachment: encode_attachment(&pack)?,
             attached_oids: list_sorted_oids(&pack),
-            attached_kinds: pack
-                .manifest
-                .entries
-                .iter()
-                .map(|entry| (entry.oid, entry.header.kind))
-                .collect(),
-            prerequisites: pack.manifest.prerequisites,
+            stored_size,
+            prerequisites: std::mem::take(&mut pack.manifest.prerequisites),
             pins: pin.into_iter().collect(),
-        })
+        };
+        Some(pack)
     }
 }

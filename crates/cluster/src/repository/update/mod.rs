@@ -27,11 +27,13 @@ use refquorum_replication::{Command, Guard, ReadError, Rejection, Selector, Valu
 use refquorum_storage::Pin;
 use refquorum_types::{ObjectId, RefName};
 use smallvec::SmallVec;
+use tokio::time::Instant;
 
 use self::large_updates::MAX_SMALL_SIZE;
 pub(super) use self::large_updates::{MAX_LARGE_SIZE_IN_FLIGHT, ObservedLocks};
 use self::replicate::StoredPack;
 use crate::admission::Turn;
+use crate::context::push_stages::PushStage;
 use crate::environment::BlockingPool;
 use crate::object_transfer::attachment::MAX_INLINE_PACK_SIZE;
 use crate::replica_host::ReadOptions;
@@ -177,7 +179,14 @@ impl Update<'_> {
     async fn run_stages(&mut self, pack: Option<PackData>) -> Result<()> {
         let is_small = !matches!(pack, Some(PackData::File(_)));
         let may_use_endorsements = self.may_use_endorsements(pack.as_ref());
+        let started_at = Instant::now();
         let mut permits = self.admit_commands(is_small, may_use_endorsements).await?;
+        self.repository
+            .repositories
+            .context
+            .counters
+            .stage_durations
+            .record_stage(PushStage::Admission, started_at);
         if may_use_endorsements && !self.repository.has_confirmed_root() {
             if self.commit_with_endorsements(pack.as_ref()).await? {
                 permits.record_commit();

@@ -20,8 +20,8 @@ impl Update<'_> {
 
     /// Returns whether the commands evidently pass [`Self::enforce_policy`] although their pack is not stored. Each
     /// rule that needs stored objects must make this false.
-    pub(super) fn allows_unstored_objects(&self, settings: &MutableSettings, has_pack: bool) -> bool {
-        !(has_pack && settings.max_stored_size.is_some()) && self.find_violations(settings).is_empty()
+    pub(super) fn allows_unstored_objects(&self, settings: &MutableSettings) -> bool {
+        self.find_violations(settings).is_empty()
     }
 
     /// Returns the commands, by index, that violate a rule which needs no object. The admission checks these too.

@@ -146,7 +146,8 @@ impl Update<'_> {
             |prefixes: &[Arc<str>]| self.sum_growth(|command| compute_growth_under(prefixes, command));
         let leaves_reserve = sum_growth_under(&writer.namespace_prefixes) == 0
             || (size + growth <= limits.max_total_size
-                && sum_growth_under(&[build_register_prefix("").into()]) == 0);
+                && (size + growth <= limits.max_receipts_size
+                    || sum_growth_under(&[build_register_prefix("").into()]) == 0));
         // Below half of the limit, the tombstones need no vacuum either.
         let measure_small_scope = || {
             let max_size = (limits.max_scope_size / 2).checked_sub(growth)?.min(MAX_SMALL_SIZE);
