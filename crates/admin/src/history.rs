@@ -24,6 +24,9 @@ pub struct HistoryArguments {
     /// Print at most this many changes [default: all]
     #[arg(long, value_name = "COUNT")]
     limit: Option<NonZeroUsize>,
+    /// Append the id and the subject of the token to each line. The JSON output always has them
+    #[arg(long)]
+    show_tokens: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -31,6 +34,8 @@ struct Change {
     old_oid: Option<String>,
     new_oid: Option<String>,
     unix_milliseconds: u64,
+    token_id: Option<String>,
+    subject: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -50,9 +55,11 @@ pub(crate) fn print_history(client: &Client, output: Output, arguments: &History
         for change in &page.changes {
             let time = SystemTime::UNIX_EPOCH + Duration::from_millis(change.unix_milliseconds);
             let time = humantime::format_rfc3339_millis(time);
-            let [old_oid, new_oid] =
-                [&change.old_oid, &change.new_oid].map(|oid| oid.as_deref().unwrap_or("-"));
-            output.print_result(change, format_args!("{time} {old_oid} {new_oid}"))?;
+            let [old_oid, new_oid, token_id, subject] =
+                [&change.old_oid, &change.new_oid, &change.token_id, &change.subject]
+                    .map(|text| text.as_deref().unwrap_or("-"));
+            let suffix = if arguments.show_tokens { format!(" {token_id} {subject}") } else { String::new() };
+            output.print_result(change, format_args!("{time} {old_oid} {new_oid}{suffix}"))?;
         }
         remaining_count = remaining_count.saturating_sub(page.changes.len());
         cursor_parameter = page.next_cursor.map(|cursor| format!("&cursor={cursor}"));

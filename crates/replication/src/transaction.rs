@@ -1,8 +1,9 @@
 //! Transactions, and their relation to a snapshot of registers.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use refquorum_types::{ObjectId, RefName};
+use refquorum_types::{Actor, ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 
 use crate::name_index::iterate_covering_names;
@@ -39,6 +40,9 @@ pub struct Transaction {
     /// The objects in the attachment of its Accept. A replica that votes without that attachment verifies its copies.
     #[serde(with = "refquorum_types::added_field")]
     pub attached_oids: Vec<ObjectId>,
+    /// The token of the request. The protocol only carries it.
+    #[serde(with = "refquorum_types::added_field")]
+    pub actor: Option<Arc<Actor>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,7 +76,7 @@ impl Transaction {
         read_set.sort_unstable();
         read_set.dedup();
         let version = read_set.iter().map(|(_, version)| *version).max().unwrap_or(0) + 1;
-        Self { id, version, writes, read_set, removes_descendants, attached_oids: Vec::new() }
+        Self { id, version, writes, read_set, removes_descendants, attached_oids: Vec::new(), actor: None }
     }
 
     pub fn iterate_names(&self) -> impl Iterator<Item = &RefName> {

@@ -143,8 +143,18 @@ fn far_push_takes_one_round_trip_for_its_advertisement_and_one_for_its_update() 
 
 #[test]
 fn two_nodes_that_have_missed_a_revocation_store_no_pack() {
-    run_sequence(&[], 1, async |simulation| {
-        let credential = simulation.prepare_pushes().await;
+    check_missed_revocation(None);
+}
+
+#[test]
+fn two_nodes_that_have_missed_the_revocation_of_the_issuer_store_no_pack() {
+    check_missed_revocation(Some(TOKEN_ID + 1));
+}
+
+/// Revokes the issuer of the token if it has one, and otherwise the token.
+fn check_missed_revocation(issuer_id: Option<u128>) {
+    run_sequence(&[], 1, async move |simulation| {
+        let credential = simulation.prepare_pushes().await.with_issuer(issuer_id);
         simulation.read_advertisement("east-1", TAG_NAME).await;
         for node in ["east-1", "east-2"].map(NodeId::from_name) {
             simulation
@@ -154,7 +164,7 @@ fn two_nodes_that_have_missed_a_revocation_store_no_pack() {
                 .extend([(node, "/fetch-state"), (node, "/offer-state")]);
         }
         simulation.set_loss_filter(|_, receiver, message| reveals_revocation(receiver, message));
-        let tokens = [(TOKEN_ID, compute_expiry_time().as_secs() + 1)];
+        let tokens = [(issuer_id.unwrap_or(TOKEN_ID), compute_expiry_time().as_secs() + 1)];
         let revocation = run_command(simulation.get_machine("west-1"), async move |cluster| {
             cluster.membership.revoke_tokens(Credential::for_node(), &tokens, false).await
         });

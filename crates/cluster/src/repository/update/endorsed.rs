@@ -3,6 +3,8 @@
 //! Only a commit is a final result here. After a failed check or too few endorsements, the other stages start again
 //! with a barrier, and they alone report rejections.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use foldhash::HashMap;
 use refquorum_git::{Error as GitError, IndexedPack, ObjectKind, PackData, ShortagePolicy};
@@ -15,10 +17,10 @@ use super::Update;
 use super::large_updates::MAX_SMALL_SIZE;
 use super::replicate::list_sorted_oids;
 use super::validate::{MAX_INLINE_UPDATE_COUNT, allows_kind};
-use crate::Result;
 use crate::context::push_stages::PushStage;
 use crate::object_transfer::attachment::{MAX_INLINE_PACK_SIZE, encode_attachment};
 use crate::replica_host::endorsements::Conditions;
+use crate::{MutableSettings, Result};
 
 /// Each endorser looks up the prerequisites under its replica's lock.
 const MAX_PREREQUISITE_COUNT: usize = 32;
@@ -80,7 +82,7 @@ impl Update<'_> {
         }
         let (counters, started_at) = (&repository.repositories.context.counters, Instant::now());
         let Some(UnstoredObjects { attachment, attached_oids, mut prerequisites, stored_size, pins: _pins }) =
-            self.validate_in_memory(pack).await
+            self.validate_in_memory(pack, &snapshot.settings).await
         else {
             return Ok(false);
         };
@@ -124,13 +126,17 @@ impl Update<'_> {
         Ok(true)
     }
 
-    /// Checks the pack and the new values, and adds the peeled targets of tags.
-    async fn validate_in_memory(&mut self, data: Option<&PackData>) -> Option<UnstoredObjects> {
+    /// Checks the pack, the new values and the fast-forwards of protected branches, and adds the peeled targets of tags.
+    async fn validate_in_memory(
+        &mut self,
+        data: Option<&PackData>,
+        settings: &MutableSettings,
+    ) -> Option<UnstoredObjects> {
         let (repository, mut objects) = (self.repository, UnstoredObjects::default());
         let pack = match data {
             Some(PackData::Memory(bytes)) => {
                 let _permit = repository.handle.admission.wait_for_worker().await;
-                Some(self.validate_attachment(bytes.clone(), &mut objects)?)
+                Some(Arc::new(self.validate_attachment(bytes.clone(), &mut objects)?))
             }
             Some(PackData::File(_)) => return None,
             None => None,
@@ -149,7 +155,7 @@ impl Update<'_> {
             stored_oids.retain(|oid| objects.attached_oids.binary_search(oid).is_err());
             objects.prerequisites.extend(&stored_oids);
             objects.pins.push(repository.pin_objects(stored_oids).await.ok().filter(Pin::is_complete)?);
-            let other_targets = self.peel_targets(pack, other_oids).await.ok()?;
+            let other_targets = self.peel_targets(pack.clone(), other_oids).await.ok()?;
             targets.extend(other_targets.into_iter().map(|(kind, target)| (target.oid, (kind, target))));
         }
         for (_, command) in &mut self.commands {
@@ -157,13 +163,15 @@ impl Update<'_> {
             let (kind, target) = targets[&oid];
             command.new = Some(allows_kind(&command.name, kind).then_some(Value::Object(target))?);
         }
-        Some(objects)
+        let moves = self.list_unverified_moves(settings);
+        (moves.len() <= MAX_INLINE_UPDATE_COUNT && repository.proves_fast_forwards(&moves, pack.as_deref()))
+            .then_some(objects)
     }
 
     /// `oids` are pinned or in `pack`.
     async fn peel_targets(
         &self,
-        pack: Option<IndexedPack>,
+        pack: Option<Arc<IndexedPack>>,
         oids: Vec<ObjectId>,
     ) -> Result<Vec<(ObjectKind, RefTarget)>, GitError> {
         let (repository, is_inline) = (self.repository.clone(), oids.len() <= MAX_INLINE_UPDATE_COUNT);
