@@ -66,6 +66,13 @@ impl Fixture {
         self.repository.cache = ObjectCache::new(100).enable_snapshots(options);
     }
 
+    fn store_objects_whole(&mut self) {
+        let pack = self.origin.pipe_git("pack-objects -q --all --no-reuse-delta --window=0 --stdout", b"");
+        self.repository = Repository::new(SHA1);
+        self.repository.store_pack(pack).unwrap();
+        self.reset_cache(|_| {});
+    }
+
     fn take_written_size(&self) -> u64 {
         self.written_size.swap(0, Ordering::Relaxed)
     }
@@ -83,6 +90,16 @@ impl Fixture {
 
     /// `wants` has one oid per line.
     fn write_response(&self, wants: &str, filter: Option<&str>, output: &mut dyn Write) -> Result<()> {
+        self.write_with_reader(self.repository.get_reader(), wants, filter, output)
+    }
+
+    fn write_with_reader(
+        &self,
+        reader: ObjectReader<'_>,
+        wants: &str,
+        filter: Option<&str>,
+        output: &mut dyn Write,
+    ) -> Result<()> {
         let mut body = Vec::new();
         for (index, oid) in wants.lines().enumerate() {
             let capabilities = if index == 0 { " ofs-delta include-tag filter" } else { "" };
@@ -91,7 +108,6 @@ impl Fixture {
         encode_line(&mut body, "deepen 1");
         filter.inspect(|filter| encode_line(&mut body, format_args!("filter {filter}")));
         body.extend_from_slice(b"00000009done\n");
-        let reader = self.repository.get_reader();
         let Request::Fetch(request) = parse_request(ProtocolVersion::V0, reader.get_object_format(), &body)?
         else {
             panic!("the request for wants={wants} is no fetch");
@@ -108,7 +124,7 @@ impl Fixture {
             str::from_utf8(&commits).unwrap().lines().map(|oid| format!("--shallow {oid}\n")).collect();
         let filter_option = filter.map(|filter| format!("--filter={filter}")).unwrap_or_default();
         let expected_pack = self.origin.pipe_git(
-            &format!("pack-objects -q --revs --include-tag --delta-base-offset --stdout {filter_option}"),
+            &format!("pack-objects -q --threads=1 --revs --include-tag --delta-base-offset --stdout {filter_option}"),
             format!("{shallow_lines}{wants}\n").as_bytes(),
         );
         let directory = GitDirectory::init_repository(self.repository.get_object_format());
@@ -150,7 +166,7 @@ fn import_commits(format: ObjectFormat, commits: impl Iterator<Item = String>) -
         "fast-import --quiet",
         commits.enumerate().map(format_commit).collect::<String>().as_bytes(),
     );
-    origin.run_git("repack -adfq");
+    origin.run_git("repack -adfq --threads=1");
     Fixture::new(origin, format)
 }
 
@@ -264,8 +280,8 @@ fn copies_the_blobs_of_a_sparse_checkout() {
     assert_eq!(fixture.check_clone(&names, BLOBLESS).0, 105);
 }
 
-#[test]
-fn keeps_each_delta_between_similar_files_until_its_base_is_deleted() {
+/// Branch `c0` has 400 nearly identical files. Each of `c1` to `c15` deletes 20 of them.
+fn create_similar_files() -> Fixture {
     let text = generate_text(0, 100);
     let format_commit = |index: u64| match index {
         0 => (0..400)
@@ -273,14 +289,31 @@ fn keeps_each_delta_between_similar_files_until_its_base_is_deleted() {
             .collect(),
         _ => format!("from refs/heads/c{}\nD {}\n", index - 1, index - 1),
     };
-    let fixture = import_commits(SHA1, (0..16).map(format_commit));
-    let (_, size_ratio) = fixture.check_clone("c0", None);
-    assert!(size_ratio <= 1.2, "size_ratio={size_ratio}");
-    for name in (1..16).map(|index| format!("c{index}")) {
-        fixture.check_clone(&name, None);
-        // A compaction has replaced the deltas that lack their base.
-        assert!(fixture.check_clone(&name, None).0 < 20, "name={name}");
+    import_commits(SHA1, (0..16).map(format_commit))
+}
+
+#[test]
+fn replaces_the_deleted_bases_of_deltas_between_similar_files() {
+    let mut fixture = create_similar_files();
+    for keeps_snapshot in [true, false] {
+        for name in (0..16).map(|index| format!("c{index}")) {
+            if !keeps_snapshot {
+                fixture.reset_cache(|_| {});
+            }
+            let (_, size_ratio) = fixture.check_clone(&name, None);
+            println!("keeps_snapshot={keeps_snapshot}, name={name}, size_ratio={size_ratio}");
+            assert!(size_ratio <= 1.2);
+            assert!(fixture.check_clone(&name, None).0 < 20);
+        }
     }
+}
+
+#[test]
+fn creates_deltas_between_similar_files_that_are_stored_whole() {
+    let mut fixture = create_similar_files();
+    fixture.store_objects_whole();
+    let (_, size_ratio) = fixture.check_clone("c1", None);
+    assert!(size_ratio <= 1.2, "size_ratio={size_ratio}");
 }
 
 #[test]
@@ -435,4 +468,102 @@ fn sends_exact_packs_during_erasures() {
     });
     fixture.repository.cache.remove_repository(CacheKey(1)).unwrap();
     assert_eq!(fixture.list_snapshot_files().len(), 0);
+}
+
+/// Passes the number of each keepalive to `callback`.
+struct KeepaliveOutput<F> {
+    bytes: Vec<u8>,
+    keepalive_count: usize,
+    callback: F,
+}
+
+impl<F: FnMut(usize) -> io::Result<()>> Write for KeepaliveOutput<F> {
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        self.bytes.write(data)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.keepalive_count += 1;
+        (self.callback)(self.keepalive_count)
+    }
+}
+
+#[test]
+fn completes_started_clones_one_at_a_time_with_an_exhausted_budget() {
+    let (fixture, budget) = (create_linear_history(1), MemoryBudget::new(64 << 20));
+    let other_task = budget.create_reservation(ShortagePolicy::Exceed);
+    other_task.charge_bytes(64 << 20).unwrap();
+    let wants = fixture.origin.run_git("rev-parse c0");
+    let run_clone = |callback: &mut dyn FnMut(usize) -> io::Result<()>| {
+        fixture.repository.cache.remove_idle_snapshots(Duration::ZERO);
+        let reservation = budget.create_read_reservation(ShortagePolicy::WaitOrFail);
+        let mut output = KeepaliveOutput { bytes: Vec::new(), keepalive_count: 0, callback };
+        let reader = fixture.repository.get_reader().with_reservation(&reservation);
+        fixture.write_with_reader(reader, &wants, None, &mut output)?;
+        fixture.check_response(&wants, None, &output.bytes);
+        Result::Ok(reservation)
+    };
+    assert!(matches!(run_clone(&mut |_| Err(io::ErrorKind::BrokenPipe.into())), Err(Error::Io(_))));
+    let mut first_clone = Some(run_clone(&mut |_| Ok(())).unwrap());
+    run_clone(&mut |keepalive_count| {
+        first_clone.take_if(|_| keepalive_count == 2);
+        Ok(())
+    })
+    .unwrap();
+    assert!(first_clone.is_none(), "two clones have exceeded the budget at once");
+}
+
+#[test]
+fn creates_a_snapshot_with_a_compressible_1_mib_blob_within_the_minimum_budget() {
+    let files =
+        (0..4096).map(|number| format_file(&format!("{}/{number}", number % 64), &number.to_string()));
+    let commands = format_file("large", &"a".repeat(1 << 20)) + &files.collect::<String>();
+    let fixture = import_commits(SHA1, [commands].into_iter());
+    let reservation = MemoryBudget::new(64 << 20).create_read_reservation(ShortagePolicy::WaitOrFail);
+    let (wants, mut response) = (fixture.origin.run_git("rev-parse c0"), Vec::new());
+    let reader = fixture.repository.get_reader().with_reservation(&reservation);
+    fixture.write_with_reader(reader, &wants, None, &mut response).unwrap();
+    fixture.check_response(&wants, None, &response);
+}
+
+#[test]
+fn stops_compacting_for_branches_that_each_lack_the_delta_bases_of_the_other() {
+    let format_copies = |seed| {
+        let text = generate_text(seed, 100);
+        ["a", "b", "c"].map(|name| format_file(&format!("{seed}/{name}"), &format!("{text}{name}"))).concat()
+    };
+    let format_deletions = |name| {
+        let commands: String = (0..20).map(|seed| format!("D {seed}/{name}\n")).collect();
+        format!("from refs/heads/c0\n{commands}")
+    };
+    let commits = [(0..20).map(format_copies).collect(), format_deletions("a"), format_deletions("b")];
+    let mut fixture = import_commits(SHA1, commits.into_iter());
+    fixture.store_objects_whole();
+    ["c0", "c1", "c2", "c1", "c2"].iter().for_each(|name| _ = fixture.check_clone(name, None));
+    fixture.take_written_size();
+    ["c1", "c2"].iter().for_each(|name| _ = fixture.check_clone(name, None));
+    assert_eq!(fixture.take_written_size(), 0);
+}
+
+/// Shows the open bug B280.
+#[test]
+#[should_panic(expected = "the started clone has failed: MemoryShortage")]
+fn completes_a_started_clone_that_falls_back_to_the_per_object_path() {
+    let (mut fixture, budget) = (create_linear_history(1), MemoryBudget::new(64 << 20));
+    let wants = fixture.origin.run_git("rev-parse c0");
+    let reservations = [(); 2].map(|()| budget.create_read_reservation(ShortagePolicy::Fail));
+    reservations[1].mark_long_lived().unwrap();
+    let other_task = budget.create_reservation(ShortagePolicy::Exceed);
+    other_task.charge_bytes(64 << 20).unwrap();
+    // The first clone keeps the permit to exceed the budget.
+    let reader = fixture.repository.get_reader().with_reservation(&reservations[0]);
+    fixture.write_with_reader(reader, &wants, None, &mut io::sink()).unwrap();
+    fixture.reset_cache(|options| options.disk_capacity_bytes = 1);
+    // During the first keepalive of the second clone, a third one finds that the snapshot does not fit.
+    let callback = |_| fixture.write_response(&wants, None, &mut io::sink()).map_err(io::Error::other);
+    let mut output = KeepaliveOutput { bytes: Vec::new(), keepalive_count: 0, callback };
+    let reader = fixture.repository.get_reader().with_reservation(&reservations[1]);
+    let result = fixture.write_with_reader(reader, &wants, None, &mut output);
+    assert!(output.keepalive_count > 0, "result={result:?}");
+    result.expect("the started clone has failed");
 }
