@@ -67,7 +67,7 @@ The wait delays a revocation only while a node is unreachable.
 | Write | Why it had a barrier | Now |
 | --- | --- | --- |
 | With an idempotency key | To date its receipt, and before `upgrade_required` | Version 7 needs neither. The transaction expects the register of receipts, so its commit proves that the local search was current. |
-| A new annotated tag | Only stored tags could be peeled. | It is peeled through the validation's overlay of the pack. |
+| A new annotated tag | Only stored tags could be peeled. | It is peeled through `IndexedPackOverlay`. |
 | Under `max_stored_size` | The insertion reserved the size. | The coordinator reserves it before the proposal. From its indexing to its commit, a pack can count twice. |
 | Over 16 refs | Each value was peeled on the worker. | Each distinct value is peeled once, and over 16 on a blocking thread. |
 

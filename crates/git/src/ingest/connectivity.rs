@@ -3,8 +3,6 @@
 //! The store is closed under links, so whatever a confirmed object reaches is stored too. Links are
 //! acyclic, so every implied object leads back to a confirmed one, and only those are prerequisites.
 
-mod peel;
-
 use std::io;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;

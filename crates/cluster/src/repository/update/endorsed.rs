@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use refquorum_git::{Error as GitError, IndexedPack, ObjectKind, PackData, ShortagePolicy};
+use refquorum_git::{
+    Error as GitError, IndexedPack, IndexedPackOverlay, ObjectKind, PackData, ShortagePolicy,
+};
 use refquorum_replication::{UpdateOutcome, Value};
 use refquorum_storage::{ObjectStore, Pin, get_stored_size};
 use refquorum_types::{ClusterVersion, ObjectId, RefTarget};
@@ -176,9 +178,11 @@ impl Update<'_> {
     ) -> Result<Vec<(ObjectKind, RefTarget)>, GitError> {
         let (repository, is_inline) = (self.repository.clone(), oids.len() <= MAX_INLINE_UPDATE_COUNT);
         let level = repository.select_check_level(self.writer.is_import);
-        let peel_all = move || match &pack {
-            Some(pack) => repository.get_reader().peel_unstored_targets(pack, &oids, level),
-            None => oids.iter().map(|oid| repository.get_reader().peel_new_target(oid, level)).collect(),
+        let peel_all = move || {
+            let store = repository.get_reader();
+            let overlay = pack.as_deref().map(|pack| IndexedPackOverlay::new(store, pack)).transpose()?;
+            let reader = overlay.as_ref().map_or(store, IndexedPackOverlay::get_reader);
+            oids.iter().map(|oid| reader.peel_new_target(oid, level)).collect()
         };
         if is_inline { peel_all() } else { self.repository.repositories.context.run_blocking(peel_all).await }
     }
