@@ -68,10 +68,13 @@ The wait delays a revocation only while a node is unreachable.
 | --- | --- | --- |
 | With an idempotency key | To date its receipt, and before `upgrade_required` | Version 7 needs neither. The transaction expects the register of receipts, so its commit proves that the local search was current. |
 | A new annotated tag | Only stored tags could be peeled. | It is peeled through `IndexedPackOverlay`. |
-| Under `max_stored_size` | The insertion reserved the size. | The coordinator reserves it before the proposal. From its indexing to its commit, a pack can count twice. |
+| Under `max_stored_size` | The insertion reserved the size. | The coordinator reserves the size of the new objects before the proposal. A pack that is indexed before its commit counts twice, and a refused one once, until the next indexing. |
 | Over 16 refs | Each value was peeled on the worker. | Each distinct value is peeled once, and over 16 on a blocking thread. |
 
 A JSON commit without a key was listed here too, but had no barrier of its own.
+
+The review (by a model) found that the reservation first counted stored objects too, as in [B209](bugs/b209-size-limit-counted-stored-objects.md), so that the next push was rejected below the limit. Both paths now use `measure_new_entries`.
+`refquorum check` found no violation in 37,030 operations with 22 kills, pauses and partitions, 62 revocations and 84 purges.
 
 ## Figures
 
@@ -118,4 +121,4 @@ Seeds 10,000 to 10,599 of the whole-node simulation passed, as did the reproduct
 - The protocol simulation models an erasure as a count that nodes adopt, not as a register with a collection.
 - `may_omit_prepare` uses the monotonic clock. After a suspension that stops it, a stale write or one to a purged repository can get 504 instead of its rejection.
 - After an endorsed commit, `confirm_root` returns without a read, although this node's revocation list may be outdated. No route reads or writes after its update today.
-- Not run: the mutations that predate this change, except `delegation-times-out-as-refusal`; an independent check of a client record under revocations and purges; HTTPS; the large repository; real `git push` latency.
+- Not run: the mutations that predate this change, except `delegation-times-out-as-refusal`; HTTPS; the large repository; real `git push` latency.

@@ -72,6 +72,16 @@ fn endorses_each_kind_of_small_write() {
     local.commit_file("file", generate_random_bytes(50_000));
     assert_contains(&local.run_failing_git(&["push", &agent.get_url(FAR_1), "main"]), "max_stored_size");
 
+    // A reservation for the stored blob would exceed `max_stored_size`, so that each repetition would need a barrier.
+    let remote = cluster.create_remote();
+    let text = String::from_iter(generate_random_bytes(55_000).iter().map(|byte| format!("{byte:02x}")));
+    let commit_text = |node_name: &str, name: &str| {
+        remote.create_commit(node_name, &build_file_commit(&format!("refs/heads/{name}"), None, &text));
+    };
+    commit_text(EAST_1, "main");
+    remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 100_000})).expect_status(200);
+    expect_endorsement(cluster, "stored-blob", commit_text);
+
     for stage in ["advertisement", "admission", "validation", "commit"] {
         let metric = format!("refquorum_push_stage_seconds_count{{stage=\"{stage}\"}}");
         assert!(NODE_NAMES.iter().any(|name| read_node_metric(cluster, name, &metric) > 0), "stage={stage}");

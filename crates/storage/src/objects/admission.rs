@@ -67,8 +67,20 @@ impl ObjectStore {
     ) -> Result<Pin, InsertError> {
         self.check_pack(&pack, |growth_bytes| SpaceUse::PushedObjects { growth_bytes })?;
         let Some(limit) = max_stored_size else { return self.store_pack(pack, Verification::Unbounded) };
+        let (pack_bytes, _pin) = self.measure_new_entries(&pack)?;
+        if pack_bytes == 0 {
+            return self.store_pack(pack, Verification::Unbounded);
+        }
+        self.reserve_bytes(pack_bytes, limit)?;
+        let result = self.store_pack(pack, Verification::Unbounded);
+        self.release_bytes(pack_bytes, true);
+        result
+    }
+
+    /// Returns the bytes that an insertion of `pack` stores, and a pin that must outlast that insertion.
+    pub fn measure_new_entries(&self, pack: &IndexedPack) -> io::Result<(u64, Pin)> {
         // The objects that the insertion skips do not count, so they must stay until then.
-        let _pin = self.register_pin(pack.manifest.entries.iter().map(|entry| entry.oid).collect());
+        let pin = self.register_pin(pack.manifest.entries.iter().map(|entry| entry.oid).collect());
         // `store_new_entries` compares a logged pack only with the young tier.
         let find_duplicate = if is_logged(&pack.data) { Self::find_young_entry } else { Self::find_entry };
         let mut pack_bytes = 0;
@@ -77,13 +89,7 @@ impl ObjectStore {
                 pack_bytes += entry.header.compressed_size;
             }
         }
-        if pack_bytes == 0 {
-            return self.store_pack(pack, Verification::Unbounded);
-        }
-        self.reserve_bytes(pack_bytes, limit)?;
-        let result = self.store_pack(pack, Verification::Unbounded);
-        self.release_bytes(pack_bytes, true);
-        result
+        Ok((pack_bytes, pin))
     }
 
     /// Ends a [`Self::reserve_bytes`]: at once, or if the pack `may_be_stored`, when the index has counted it.

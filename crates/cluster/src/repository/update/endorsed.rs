@@ -32,7 +32,7 @@ const MAX_PREREQUISITE_COUNT: usize = 32;
 struct UnstoredObjects {
     attachment: Bytes,
     attached_oids: Vec<ObjectId>,
-    /// The bytes that the attachment adds to the repository, at most.
+    /// The bytes that the attachment adds to the repository, or 0 without `max_stored_size`.
     stored_size: u64,
     /// The stored objects that the attachment or the commands need.
     prerequisites: Vec<ObjectId>,
@@ -143,6 +143,11 @@ impl Update<'_> {
             Some(PackData::File(_)) => return None,
             None => None,
         };
+        if let Some(pack) = pack.as_deref().filter(|_| settings.max_stored_size.is_some()) {
+            let (stored_size, pin) = repository.handle.objects.measure_new_entries(pack).ok()?;
+            objects.stored_size = stored_size;
+            objects.pins.push(pin);
+        }
         let entries = pack.iter().flat_map(|pack| &pack.manifest.entries);
         let mut targets: HashMap<_, _> = entries
             .filter(|entry| entry.header.kind != ObjectKind::Tag)
@@ -202,7 +207,7 @@ impl Update<'_> {
         *objects = UnstoredObjects {
             attachment: encode_attachment(&pack)?,
             attached_oids: list_sorted_oids(&pack),
-            stored_size,
+            stored_size: 0,
             prerequisites: std::mem::take(&mut pack.manifest.prerequisites),
             pins: pin.into_iter().collect(),
         };
