@@ -79,6 +79,9 @@ fn endorses_each_kind_of_small_write() {
         remote.create_commit(node_name, &build_file_commit(&format!("refs/heads/{name}"), None, &text));
     };
     commit_text(EAST_1, "main");
+    let is_indexed =
+        |name| remote.send_get(name, "").expect_json(200)["stored_bytes"].as_u64() > Some(55_000);
+    wait_until("stored_bytes includes the blob", || NODE_NAMES.into_iter().all(is_indexed));
     remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 100_000})).expect_status(200);
     expect_endorsement(cluster, "stored-blob", commit_text);
 
