@@ -67,8 +67,20 @@ impl ObjectStore {
     ) -> Result<Pin, InsertError> {
         self.check_pack(&pack, |growth_bytes| SpaceUse::PushedObjects { growth_bytes })?;
         let Some(limit) = max_stored_size else { return self.store_pack(pack, Verification::Unbounded) };
+        let (pack_bytes, _pin) = self.measure_new_entries(&pack)?;
+        if pack_bytes == 0 {
+            return self.store_pack(pack, Verification::Unbounded);
+        }
+        self.reserve_bytes(pack_bytes, limit)?;
+        let result = self.store_pack(pack, Verification::Unbounded);
+        self.release_bytes(pack_bytes, true);
+        result
+    }
+
+    /// Returns the bytes that an insertion of `pack` stores, and a pin that must outlast that insertion.
+    pub fn measure_new_entries(&self, pack: &IndexedPack) -> io::Result<(u64, Pin)> {
         // The objects that the insertion skips do not count, so they must stay until then.
-        let _pin = self.register_pin(pack.manifest.entries.iter().map(|entry| entry.oid).collect());
+        let pin = self.register_pin(pack.manifest.entries.iter().map(|entry| entry.oid).collect());
         // `store_new_entries` compares a logged pack only with the young tier.
         let find_duplicate = if is_logged(&pack.data) { Self::find_young_entry } else { Self::find_entry };
         let mut pack_bytes = 0;
@@ -77,16 +89,20 @@ impl ObjectStore {
                 pack_bytes += entry.header.compressed_size;
             }
         }
-        if pack_bytes == 0 {
-            return self.store_pack(pack, Verification::Unbounded);
-        }
-        self.reserve_bytes(pack_bytes, limit)?;
-        let result = self.store_pack(pack, Verification::Unbounded);
-        self.unindexed_bytes.lock().insertions.push_back((self.engine.log.get_last_position(), pack_bytes));
-        result
+        Ok((pack_bytes, pin))
     }
 
-    fn reserve_bytes(&self, pack_bytes: u64, limit: u64) -> Result<(), InsertError> {
+    /// Ends a [`Self::reserve_bytes`]: at once, or if the pack `may_be_stored`, when the index has counted it.
+    pub fn release_bytes(&self, pack_bytes: u64, may_be_stored: bool) {
+        let unindexed = &mut *self.unindexed_bytes.lock();
+        match may_be_stored {
+            true => unindexed.insertions.push_back((self.engine.log.get_last_position(), pack_bytes)),
+            false => unindexed.total_bytes -= pack_bytes,
+        }
+    }
+
+    /// Counts `pack_bytes` towards the size of the repository, unless that would exceed `limit`.
+    pub fn reserve_bytes(&self, pack_bytes: u64, limit: u64) -> Result<(), InsertError> {
         let unindexed = &mut *self.unindexed_bytes.lock();
         let indexed_position = self.engine.index_queue.get_indexed_position();
         while let Some((_, bytes)) = unindexed.insertions.pop_front_if(|(end, _)| *end <= indexed_position) {
