@@ -59,6 +59,7 @@ mod proxied_requests;
 mod proxy;
 mod push;
 mod push_answers;
+mod push_haves;
 mod recovery;
 mod replica_states;
 mod request_resources;

@@ -232,7 +232,7 @@ fn remembers_a_fetched_value_that_main_has_replaced_since_the_listing() {
 }
 
 /// Returns a linear history in which each commit adds three objects.
-fn create_linear_history(commit_count: usize) -> GitRepository {
+pub fn create_linear_history(commit_count: usize) -> GitRepository {
     let format_commit = |index| {
         let header = format!("commit {MAIN}\ncommitter T <t> {} +0000\ndata 0\n", 1_700_000_000 + index);
         format!("{header}M 100644 inline file-{}\ndata <<END\n{index}\nEND\n\n", index % 20)
@@ -243,9 +243,9 @@ fn create_linear_history(commit_count: usize) -> GitRepository {
     local
 }
 
-/// Pushes a new one-file commit on `origin/main` of `clone`, and returns the number of other objects in the pack.
-fn count_extra_objects(remote: &Remote, clone: &GitRepository, node_name: &str, ref_name: &str) -> usize {
-    clone.run_git(&["reset", "--hard", "origin/main"]);
+/// Pushes a new one-file commit on the upstream branch of `clone`, and returns the number of other objects in the pack.
+pub fn count_extra_objects(remote: &Remote, clone: &GitRepository, node_name: &str, ref_name: &str) -> usize {
+    clone.run_git(&["reset", "--hard", "@{upstream}"]);
     clone.commit_file("new-file", ref_name);
     let arguments = ["push", "--progress", &remote.get_url(node_name), &format!("HEAD:{ref_name}")];
     let output = clone.create_command(&arguments).output().unwrap();

@@ -63,9 +63,9 @@ pub use refquorum_storage::Pin;
 pub use replica_host::intents::ProxiedWrite;
 pub use repository::audit::UnclonableRef;
 pub use repository::{
-    CatalogRequest, ConfirmedRepository, HistoryCursor, HistoryPage, PurgeScope, ReceivedTip, RefChange,
-    RefError, RefSnapshot, RefUpdate, RenamedPage, ReplicaDescription, ReplicaState, Repositories,
-    Repository, RepositoryPage, RepositorySettings, Writer,
+    CatalogRequest, ConfirmedRepository, HistoryCursor, HistoryPage, MAX_BRANCH_TIP_COUNT, PurgeScope,
+    ReceivedTip, RefChange, RefError, RefSnapshot, RefUpdate, RenamedPage, ReplicaDescription, ReplicaState,
+    Repositories, Repository, RepositoryPage, RepositorySettings, Writer,
 };
 pub use tables::registers::catalog::MutableSettings;
 pub use tables::registers::receipts::{Receipt, RequestDigest};

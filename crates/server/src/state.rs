@@ -7,13 +7,13 @@ use parking_lot::RwLock;
 use refquorum_cluster::Cluster;
 use refquorum_config::Limits;
 use tokio::sync::watch;
-use tokio_rustls::TlsAcceptor;
 
 use crate::blocking::BlockingTasks;
 use crate::budget::Budgets;
 use crate::connection::{ConnectionTable, Executors};
 use crate::hot_repositories::HotRepositories;
 use crate::metrics::Metrics;
+use crate::tls::TlsAcceptor;
 use crate::token::TokenAuthority;
 
 pub(crate) struct Server {

@@ -30,7 +30,7 @@ pub use self::catalog::receipts::CatalogRequest;
 pub use self::catalog::renamed::RenamedPage;
 pub use self::catalog::{PurgeScope, RepositorySettings};
 use self::clone_tips::CloneTips;
-pub use self::clone_tips::ReceivedTip;
+pub use self::clone_tips::{MAX_BRANCH_TIP_COUNT, ReceivedTip};
 pub use self::confirmed::ConfirmedRepository;
 pub use self::history::{HistoryCursor, HistoryPage, RefChange};
 pub use self::inspection::{ReplicaDescription, ReplicaState};
@@ -76,6 +76,7 @@ impl Service for Repositories {
         router.add_rpc::<catalog::nameless::FindCreationNames>(self);
         router.add_rpc::<catalog::receipts::SweepReceipts>(self);
         router.add_rpc::<catalog::renamed::ScanRenamed>(self);
+        router.add_rpc::<clone_tips::ListCloneTips>(self);
         router.add_rpc::<clone_tips::RecordCloneTips>(self);
         router.add_rpc::<unshallowed_commits::ExchangeUnshallowed>(self);
         router.add_rpc::<signed_requests::SwapSignedReceipt>(self);

@@ -105,14 +105,6 @@ impl HaveList {
             .find(|oid| oids.binary_search(oid).is_ok())
     }
 
-    /// Appends the line of `oid` if it is one of the recent commits.
-    pub fn append_recent_line(&self, output: &mut Vec<u8>, oid: &ObjectId) {
-        let line = encode_have_line(oid);
-        if memchr::memmem::find(&self.dense_lines, &line).is_some() {
-            output.extend_from_slice(&line);
-        }
-    }
-
     /// Every recent commit, up to 209 KB with SHA-1. Use otherwise: a depth-1 clone has only one commit that can match.
     pub fn get_dense_lines(&self) -> Bytes {
         self.dense_lines.clone()

@@ -106,7 +106,8 @@ async fn serve_socket(server: Arc<Server>, state: Arc<ConnectionState>, stream: 
         return serve_connection(&server, &state, socket).await;
     };
     // The box keeps the TLS state out of the task of a plain connection.
-    Box::pin(async { serve_connection(&server, &state, handshake.accept(socket).await?).await }).await
+    Box::pin(async { serve_connection(&server, &state, handshake.accept_connection(socket).await?).await })
+        .await
 }
 
 async fn serve_connection(

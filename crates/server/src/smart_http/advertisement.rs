@@ -8,7 +8,7 @@ use refquorum_git::upload_pack::{encode_v0_advertisement_start, encode_v2_advert
 use refquorum_types::RefTarget;
 
 use super::FetchRefs;
-use super::haves::{append_history_lines, has_base_commit};
+use super::haves::{append_history_lines, copy_missing_tips, has_base_commit, list_received_commits};
 use crate::call::Call;
 use crate::error::Result;
 use crate::listing::{LineFormat, ListingWriter};
@@ -57,7 +57,12 @@ pub(crate) async fn advertise_push(call: &Call<'_>, repository: &Repository) -> 
         RefPattern::Prefix(prefix) => Selector::Prefix(prefix.clone()),
     });
     let selectors: Vec<_> = selectors.collect();
-    let snapshot = &repository.read_refs_for_push(selectors, &write_scope.list_ballot_scopes()).await?;
+    let ballot_scopes = write_scope.list_ballot_scopes();
+    let (snapshot, ()) = tokio::join!(
+        repository.read_refs_for_push(selectors, &ballot_scopes),
+        copy_missing_tips(call.claims, repository)
+    );
+    let snapshot = &snapshot?;
     for name in write_scope.iterate_likely_refs(default_branch) {
         if let Some(target) = snapshot.get_ref(name.as_str()) {
             repository.record_push_advertisement(name, target.oid);
@@ -85,18 +90,21 @@ pub(crate) async fn advertise_push(call: &Call<'_>, repository: &Repository) -> 
         }
     }
     let base_oid = match call.claims.base_oid {
-        Some(base_oid) if has_base_commit(repository, base_oid).await? => Some(base_oid),
+        Some(base_oid) if has_base_commit(repository, base_oid).await => Some(base_oid),
         _ => None,
     };
+    let mut have_oids = base_oid.into_iter().chain(list_received_commits(call.claims, repository));
     // Git accepts no `.have` line after the placeholder of an empty advertisement.
     if !has_refs {
-        encode_advertisement_start(&mut writer.buffer, format, base_oid.as_ref().map(|oid| (".have", oid)));
+        encode_advertisement_start(
+            &mut writer.buffer,
+            format,
+            have_oids.next().as_ref().map(|oid| (".have", oid)),
+        );
     }
+    have_oids.for_each(|oid| writer.buffer.extend(encode_have_line(&oid)));
     if let Some(tip) = snapshot.get_ref(default_branch.as_str()) {
         append_history_lines(&mut writer.buffer, call, repository, tip.oid, has_writable_ref).await?;
-    }
-    if let Some(base_oid) = base_oid.filter(|_| has_refs) {
-        writer.buffer.extend(encode_have_line(&base_oid));
     }
     encode_flush(&mut writer.buffer);
     Ok(writer.finish_response(PUSH_TYPE))
