@@ -10,6 +10,7 @@ use tokio::sync::watch;
 
 use crate::blocking::BlockingTasks;
 use crate::budget::Budgets;
+use crate::clone_queue::CloneQueues;
 use crate::connection::{ConnectionTable, Executors};
 use crate::hot_repositories::HotRepositories;
 use crate::metrics::Metrics;
@@ -25,6 +26,7 @@ pub(crate) struct Server {
     pub hot_repositories: HotRepositories,
     pub budgets: Budgets,
     pub blocking_tasks: BlockingTasks,
+    pub clone_queues: CloneQueues,
     pub metrics: Metrics,
     pub shutdown: Shutdown,
 }
