@@ -47,6 +47,21 @@ In `scoped_push_far_behind_main_sends_only_new_objects`, all nine pushes from fu
 new or an existing branch, after a push through another node, and after a 2 s `pre-push` hook, 2.3 with an unscoped token, 3.3
 with `push.negotiate`, 6.3 with a pack of 200 KB and 7.1 with one of 2 MB.
 
+## Any base, at any distance (B258, B259)
+
+Remembered commits counted only with the sparse list, and only among the default branch's last 4,096. That filter was meant to keep garbage
+out of advertisements. They are now advertised whenever the replica stores them, like `base_oid`. A collection between the two requests
+can then reject the push for a missing object, and its repetition succeeds.
+
+| case | choice | rejected |
+| --- | --- | --- |
+| Many tokens share a scope, and evict each other's clones | Clones are also recorded per token | Only per token: a renewed token would lose its clone |
+| A clone or fetch of several branches | 16 further tips, by the fewest siblings | All tips: 1 MB per advertisement for 20,000 branches |
+| A push follows a small clone within the 50 ms of a batch | A clone's record is sent at once | |
+| The node has restarted since the clone | It asks two peers beside the barrier, if the scope has no ref | Asking for every unknown token: four calls for most pushes of agents that never clone. A table on disk: a write per fetch |
+
+A token whose scope has a ref from an earlier task still uploads its tree through a node that has restarted since its clone.
+
 ## The whole history
 
 Each segment stores a sample of its commits in the manifest, so the lines for old commits cost no walk, also after a restart or a

@@ -1,6 +1,6 @@
 # TLS provider and key exchange groups
 
-All TLS uses `aws-lc-rs` with its default groups. Peers therefore use X25519MLKEM768, and no group was removed or reordered for speed.
+All TLS uses `aws-lc-rs`. Peers, and clients that support it, use X25519MLKEM768. Any other client gets the first group in its own order.
 
 ## The problem
 
@@ -16,6 +16,7 @@ P-256. The source gives no further reason, and a search of the project's issues 
 | --- | --- |
 | Offer only X25519MLKEM768, X25519 and P-256 to clients | It would save the retry, but moves those clients to the groups that rustls distrusts. Not built. |
 | Keep X25519 alone between peers | The same objection. Peer connections are long-lived, so their handshake cost does not matter. |
-| The provider's defaults everywhere | Chosen. Git with GnuTLS keeps its retry. |
+| The provider's defaults everywhere | Released until 0.6.0. Git with GnuTLS pays a retry on both connections of a push. |
+| The post-quantum group, or else the client's first | Chosen, because the product's design asks for it. GnuTLS and older OpenSSL then use P-256 or X25519, against the ranking of rustls. A client that lists P-384 first still gets it. |
 
 The certificates that `refquorum keys` creates still have P-256 keys. If the concern covers signatures, they should move to P-384.

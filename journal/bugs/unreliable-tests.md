@@ -62,11 +62,11 @@ Each row has 96 runs with the trace, 12 at a time on two cores:
 - **Symptom:** `serves_all_clones_that_share_a_base_pack` and `collection_through_one_url_erases_a_secret_from_data_files_logs_and_base_packs` found no base pack in one run.
 - **Cause:** Concurrent builds had left 12 GB of a 252 GB file system, which is below the watermark. The tests are unchanged, and `CONTRIBUTING.md` states the requirement.
 
-## `deepens_only_from_shallow_commits_that_the_wants_reach` (not fixed)
+## `deepens_only_from_shallow_commits_that_the_wants_reach`
 
 - **Symptom:** Its mock server once read a request that was not UTF-8, while other test processes ran.
 - **Likely cause,** not reproduced: `Founders::forward_connections` and the `Proxy` of the transport tests keep forwarding to the port of a stopped node, which another process can then get.
-  They should reserve that port, as `PortReservations` does.
+  The mock server now listens on another loopback address.
 
 ## The upgrade tests
 

@@ -17,12 +17,12 @@ fn accepts_the_first_key_share_unless_the_client_supports_the_post_quantum_group
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_file(cluster.description.ca_file.as_ref().unwrap()).unwrap()).unwrap();
     let address = cluster.get_node(EAST_1).url.strip_prefix("https://").unwrap();
-    for (kx_groups, expected_group, expected_kind) in [
-        (vec![SECP256R1, SECP384R1, X25519], SECP256R1, HandshakeKind::Full),
-        (vec![X25519, SECP384R1], X25519, HandshakeKind::Full),
-        (vec![SECP384R1], SECP384R1, HandshakeKind::Full),
-        (vec![X25519MLKEM768], X25519MLKEM768, HandshakeKind::Full),
-        (vec![X25519, X25519MLKEM768], X25519MLKEM768, HandshakeKind::FullWithHelloRetryRequest),
+    for (kx_groups, expected_group) in [
+        (vec![SECP256R1, SECP384R1, X25519], SECP256R1),
+        (vec![X25519, SECP384R1], X25519),
+        (vec![SECP384R1], SECP384R1),
+        (vec![X25519MLKEM768], X25519MLKEM768),
+        (vec![X25519, X25519MLKEM768], X25519MLKEM768),
     ] {
         let builder =
             ClientConfig::builder_with_provider(CryptoProvider { kx_groups, ..default_provider() }.into());
@@ -32,7 +32,7 @@ fn accepts_the_first_key_share_unless_the_client_supports_the_post_quantum_group
         let mut connection = ClientConnection::new(config.with_no_client_auth().into(), host).unwrap();
         connection.complete_io(&mut TcpStream::connect(address).unwrap()).unwrap();
         assert_eq!(connection.negotiated_key_exchange_group().unwrap().name(), expected_group.name());
-        assert_eq!(connection.handshake_kind(), Some(expected_kind));
+        assert_eq!(connection.handshake_kind(), Some(HandshakeKind::Full));
     }
 }
 

@@ -52,7 +52,7 @@ fn push_from_another_base_branch_sends_no_extra_object() {
         &[&["push", &remote.get_url(EAST_1)][..], &Vec::from_iter(names.iter().map(String::as_str))].concat(),
     );
     for options in [&["--depth=1"][..], &["--single-branch"], &["--depth=1", "--no-single-branch"], &[]] {
-        let name = format!("refs/heads/agent{}", options.concat().replace('=', "-"));
+        let name = format!("refs/heads/clone{}", options.concat().replace('=', "-"));
         let agent = remote.issue_token(&[&name], 3600);
         let clone = clone_and_wait(&agent, &[options, &["--branch=develop"]].concat());
         assert_eq!(count_extra_objects(&agent, &clone, EAST_2, &name), 0, "options={options:?}");

@@ -76,7 +76,8 @@ pub struct Server {
 
 impl Server {
     pub fn start_server(format: ObjectFormat) -> Arc<Self> {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        // Proxies of other test processes still connect to the ports of their stopped nodes on 127.0.0.1.
+        let listener = TcpListener::bind("127.0.0.2:0").unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let server =
             Arc::new(Self { repository: Repository::new(format), url, last_push_object_count: 0.into() });
