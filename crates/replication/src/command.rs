@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use refquorum_types::{ObjectId, RefName};
+use refquorum_types::{Actor, ObjectId, RefName};
 
 use crate::name_index::NameMap;
 use crate::{Registers, Transaction, TransactionId, Value, Write};
@@ -37,6 +37,8 @@ pub struct UpdateRequest {
     /// Replaces [`Settings::max_registers_size`](crate::Settings::max_registers_size) for an import. The registers that
     /// no client can remove do not count towards it.
     pub max_import_size: Option<usize>,
+    /// See [`Transaction::actor`].
+    pub actor: Option<Arc<Actor>>,
     /// Opaque bytes that travel with the Accept: the new objects, if they are small.
     pub attachment: Bytes,
     /// See [`Transaction::attached_oids`].
@@ -49,6 +51,10 @@ pub struct UpdateRequest {
     pub latest_transaction: Option<Arc<std::sync::Mutex<Option<Arc<Transaction>>>>>,
     /// Evaluated directly before a transaction is first sent. If it fails, the outcome is `Superseded`.
     pub authorization: Option<Authorization>,
+    /// Set if no barrier has preceded the update. No replica then stores `attachment` or votes before three have
+    /// checked the version of `guard`, whose name has one component, and have passed these bytes to
+    /// [`Host::check_conditions`](crate::Host::check_conditions). If too few do, the outcome is that of a settlement.
+    pub conditions: Option<Bytes>,
 }
 
 /// Returns whether the caller of an update may still write. It must not call into the replica.
@@ -85,8 +91,8 @@ pub enum UpdateOutcome {
     Rejected(Vec<(usize, Rejection)>),
     /// Did not happen and never will: no majority answered in time, or other updates held it up.
     Refused,
-    /// Did not happen and never will: the fixed transaction or the authorization is outdated, although
-    /// the commands may still pass.
+    /// Did not happen and never will: the fixed transaction, the authorization or the conditions are outdated,
+    /// although the commands may still pass.
     Superseded,
     /// May have happened, or may still happen.
     Unknown,
@@ -110,7 +116,11 @@ impl UpdateRequest {
             |command: &Command| Write { name: command.name.clone(), value: command.new.clone() };
         let writes = self.commands.iter().map(build_write).collect();
         let attached_oids = self.attached_oids.clone();
-        Transaction { attached_oids, ..Transaction::new(id, writes, self.removes_descendants, registers) }
+        Transaction {
+            attached_oids,
+            actor: self.actor.clone(),
+            ..Transaction::new(id, writes, self.removes_descendants, registers)
+        }
     }
 
     /// Returns the commands that fail against `registers`, by index. A failure may be reported to a

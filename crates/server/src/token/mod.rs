@@ -3,7 +3,9 @@
 mod claims;
 #[cfg(test)]
 mod golden_tests;
+mod payload;
 mod scope;
+mod service;
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -14,17 +16,20 @@ use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD};
 pub(crate) use claims::{Claims, Grant, get_unix_milliseconds};
 use http::{HeaderValue, StatusCode};
 use parking_lot::RwLock;
+use payload::{decode_claims, encode_claims};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use refquorum_config::TokenKeys;
-pub(crate) use scope::{RefPattern, WriteScope};
+pub(crate) use refquorum_types::RefPattern;
+pub(crate) use scope::{WriteScope, check_pattern_limits, parse_patterns};
+pub(crate) use service::{ALL_OWNERS, Operation, ServiceScope};
 
 use crate::error::{Error, Result};
 
-const TOKEN_PREFIX: &str = "rq1.";
+pub(crate) const TOKEN_PREFIX: &str = "rq1.";
 const CACHE_SIZE: u64 = 32 << 20;
 /// Approximate memory of a cache entry without its patterns.
-const CACHE_ENTRY_SIZE: u64 = 256;
+const CACHE_ENTRY_SIZE: u64 = 448;
 
 /// Returns an admin token that is valid for `ttl` on every node that has the signing key of `keys`.
 pub fn sign_admin_token(keys: &TokenKeys, ttl: Duration) -> String {
@@ -32,13 +37,8 @@ pub fn sign_admin_token(keys: &TokenKeys, ttl: Duration) -> String {
 }
 
 fn sign_claims(keys: &TokenKeys, claims: &Claims) -> String {
-    let mut payload = Vec::new();
-    postcard::to_extend(claims, &mut payload).expect("encoding into a vector cannot fail");
-    if let Some(base_oid) = &claims.base_oid {
-        postcard::to_extend(base_oid, &mut payload).expect("encoding into a vector cannot fail");
-    }
     let key = keys.get_signing_key();
-    let message = format!("{TOKEN_PREFIX}{}.{}", key.id, URL_SAFE_NO_PAD.encode(payload));
+    let message = format!("{TOKEN_PREFIX}{}.{}", key.id, URL_SAFE_NO_PAD.encode(encode_claims(claims)));
     format!("{message}.{}", URL_SAFE_NO_PAD.encode(hmac::sign(&key.create_mac_key(), message.as_bytes())))
 }
 
@@ -48,12 +48,7 @@ fn verify_token(keys: &TokenKeys, token: &str) -> Option<Claims> {
     let (key_id, payload) = message.strip_prefix(TOKEN_PREFIX)?.split_once('.')?;
     let key = keys.find_key(key_id)?;
     hmac::verify(&key.create_mac_key(), message.as_bytes(), &URL_SAFE_NO_PAD.decode(mac).ok()?).ok()?;
-    let payload = URL_SAFE_NO_PAD.decode(payload).ok()?;
-    let mut claims = postcard::from_bytes_exact(&payload).ok().or_else(|| {
-        let (mut claims, base_oid): (Claims, _) = postcard::from_bytes_exact(&payload).ok()?;
-        claims.base_oid = Some(base_oid);
-        Some(claims)
-    })?;
+    let mut claims = decode_claims(&URL_SAFE_NO_PAD.decode(payload).ok()?)?;
     claims.verifying_key = key.compute_fingerprint();
     Some(claims)
 }
@@ -61,9 +56,17 @@ fn verify_token(keys: &TokenKeys, token: &str) -> Option<Claims> {
 /// Returns `text` without the tokens in it, for a message that quotes a client's input.
 pub(crate) fn redact_tokens(text: &str) -> String {
     let is_token_character = |character: char| character.is_ascii_alphanumeric() || "-_.".contains(character);
-    let mut parts = text.split(TOKEN_PREFIX);
-    let start = parts.next().unwrap_or_default().to_owned();
-    parts.fold(start, |output, part| output + "[token]" + part.trim_start_matches(is_token_character))
+    let (mut output, mut rest) = (String::new(), text);
+    while let Some((start, tail)) = rest.split_once(TOKEN_PREFIX) {
+        rest = tail.trim_start_matches(is_token_character);
+        let word = &tail[..tail.len() - rest.len()];
+        // A name such as `irq1.c` has the prefix too, but not the two further dots that precede a MAC.
+        match word.matches('.').count() {
+            ..2 => output.extend([start, TOKEN_PREFIX, word]),
+            _ => output.extend([start, "[token]"]),
+        }
+    }
+    output + rest
 }
 
 /// Returns the bearer token, or the password of HTTP Basic.
@@ -88,7 +91,7 @@ struct ClaimsWeighter;
 
 impl Weighter<HeaderDigest, Arc<Claims>> for ClaimsWeighter {
     fn weight(&self, _digest: &HeaderDigest, claims: &Arc<Claims>) -> u64 {
-        CACHE_ENTRY_SIZE + claims.get_write_scope().estimate_size() as u64
+        CACHE_ENTRY_SIZE + claims.estimate_scope_size() as u64
     }
 }
 
@@ -198,6 +201,13 @@ mod tests {
         keys.remove_key(&old_id).unwrap();
         authority.replace_keys(keys);
         assert_eq!(verify_text(&authority, &header).unwrap_err(), "the token is invalid");
+    }
+
+    #[test]
+    fn redacts_tokens_and_keeps_other_names() {
+        let token = sign_admin_token(&TokenKeys::generate_new(), TTL);
+        let text = format!("irq1.c a/{token}/b rq1.{token} rq1.key.claimsrq1.mac");
+        assert_eq!(redact_tokens(&text), "irq1.c a/[token]/b [token] [token]");
     }
 
     #[test]
