@@ -311,7 +311,7 @@ fn create_nginx_command(config_file: &Path) -> Command {
 
 /// Pushes to `address` through a relay that closes the connection after the commit, in place of the response.
 /// Git sends a probe before the larger push.
-fn check_lost_push_response(remote: &Remote, address: SocketAddr, ca_file: Option<&Path>) {
+pub fn check_lost_push_response(remote: &Remote, address: SocketAddr, ca_file: Option<&Path>) {
     let local = GitRepository::create_empty();
     if let Some(ca_file) = ca_file {
         local.run_git(&["config", "http.sslCAInfo", ca_file.to_str().unwrap()]);

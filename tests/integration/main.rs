@@ -71,6 +71,7 @@ mod rolling_restart;
 mod rolling_upgrade;
 mod seat_copies;
 mod service_tokens;
+mod single_connection;
 mod slow_peers;
 mod smart_http;
 mod snapshot_clones;

@@ -23,6 +23,9 @@ pub enum TokenCommand {
         /// A pattern of the branches on which the token may land changes without writing them. Repeatable
         #[arg(long = "land", value_name = "PATTERN")]
         land_patterns: Vec<String>,
+        /// Push on one connection instead of two. Only for direct connections and TCP load balancers
+        #[arg(long)]
+        single_connection: bool,
         #[command(flatten)]
         options: IssueOptions,
         /// The full oid of a commit that the client has. Pushes then omit all that it reaches
@@ -68,12 +71,22 @@ struct IssuedToken {
 
 pub(crate) fn run_token_command(client: &Client, output: Output, command: TokenCommand) -> Result<()> {
     match command {
-        TokenCommand::Issue { repository, write_patterns, land_patterns, options, base_oid } => {
+        TokenCommand::Issue {
+            repository,
+            write_patterns,
+            land_patterns,
+            single_connection,
+            options,
+            base_oid,
+        } => {
             let mut request =
                 json!({"repository": repository, "write": write_patterns, "base_oid": base_oid});
             // Release 0.6.0 rejects the fields that it does not know.
             if !land_patterns.is_empty() {
                 request["land"] = land_patterns.into();
+            }
+            if single_connection {
+                request["single_connection"] = true.into();
             }
             issue_token(client, output, "tokens", request, options)
         }

@@ -29,7 +29,7 @@ use crate::route::{
     find_parameter,
 };
 use crate::route_proxy::{forward_route, is_long_poll};
-use crate::smart_http::{advertisement, fetch, push};
+use crate::smart_http::{advertisement, fetch, push, push_connection};
 use crate::state::Server;
 use crate::token_expiry::select_expiry_rule;
 
@@ -84,8 +84,8 @@ pub(crate) async fn handle_request(
         disable_keep_alive(&mut response);
     }
     if let Origin::Client(connection) = origin {
-        if known_route.is_some_and(|route| push::precedes_push(route, response.status())) {
-            disable_keep_alive(&mut response);
+        if let Some(route) = known_route {
+            push_connection::close_before_push(connection, route, &mut response);
         }
         connection.finish_request();
         response.headers_mut().insert(REQUEST_ID_HEADER, request_id.to_header_value());
@@ -107,9 +107,11 @@ async fn serve_route(
     if let Route::Public(route) = route {
         return serve_public_route(server, route);
     }
+    push_connection::check_push_permission(server, origin, route, head)?;
     admit_request(server, route, origin)?;
     let claims = server.tokens.verify_header(head.headers.get(AUTHORIZATION))?;
     annotate_request(head, |entry| entry.set_claims(&claims));
+    push_connection::grant_push_permission(origin, route, &claims);
     let expiry_rule = select_expiry_rule(&server.cluster.context, route, &claims, &head.headers, hop_count);
     let credential = claims.build_credential().with_expiry_rule(expiry_rule);
     server.cluster.context.check_arriving_credential(credential).await?;

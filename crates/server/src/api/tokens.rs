@@ -38,6 +38,9 @@ struct TokenRequest {
     ttl_seconds: Option<u64>,
     /// A commit that the client has. If the repository has it too, a push omits all that it reaches.
     base_oid: Option<String>,
+    /// Saves a push its second connection: it executes only on that of its advertisement. Not for use behind an HTTP proxy.
+    #[serde(default)]
+    single_connection: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -65,13 +68,17 @@ pub(crate) async fn issue_token(call: &Call<'_>) -> Result<Response> {
     let patterns = parse_patterns("write", &request.write)?;
     let (land_scope, subject) = (parse_land_scope(&request)?, parse_subject(request.subject.as_deref())?);
     let repository = call.open_repository(&name).await?;
-    if subject.is_some() || !request.land.is_empty() {
-        call.server.cluster.context.require_version(ClusterVersion::V7, "a token with subject or land")?;
+    if subject.is_some() || !request.land.is_empty() || request.single_connection {
+        call.server
+            .cluster
+            .context
+            .require_version(ClusterVersion::V7, "a token with subject, land or single_connection")?;
     }
     let key = Some(repository.get_token_key());
     let grant = Grant::Repository { name, key, write_scope: WriteScope::new(patterns) };
     let mut claims = build_claims(call, grant, ttl).await?;
     (claims.extension.land_scope, claims.extension.subject) = (land_scope, subject);
+    claims.extension.is_single_connection = request.single_connection;
     claims.base_oid =
         parse_oid_field(repository.get_object_format(), "base_oid", request.base_oid.as_deref())?;
     Ok(build_token_response(call, &claims))

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
 
 use futures_util::task::AtomicWaker;
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 pub(crate) use executors::{ExecutorKind, Executors, get_executor_kind};
@@ -36,6 +37,8 @@ pub(crate) struct ConnectionState {
     consecutive_read_count: AtomicU32,
     /// The further hot requests after which the connection is hot.
     remaining_hot_count: AtomicU32,
+    /// The token id and the repository of the last advertisement for a `single_connection` token, until its push.
+    pub push_permission: Mutex<Option<(u128, String)>>,
     pub is_closing: AtomicBool,
     /// Wakes the connection's task when `is_closing` is set.
     pub waker: AtomicWaker,
@@ -53,6 +56,7 @@ impl ConnectionState {
             is_long_poll: AtomicBool::new(false),
             consecutive_read_count: AtomicU32::new(0),
             remaining_hot_count: AtomicU32::new(1),
+            push_permission: Mutex::default(),
             is_closing: AtomicBool::new(false),
             waker: AtomicWaker::new(),
         }

@@ -5,6 +5,7 @@ pub(crate) mod fetch;
 mod haves;
 mod keepalive;
 pub(crate) mod push;
+pub(crate) mod push_connection;
 mod unchanged_refs;
 mod upload;
 

@@ -1,7 +1,7 @@
 //! `POST git-receive-pack`.
 //!
-//! libcurl sends a POST again if a reused connection closes before the first byte of the response. So each response
-//! that precedes a push closes its connection. For a client whose proxy keeps the connection open, the called node
+//! libcurl sends a POST again if a reused connection closes before the first byte of the response, which
+//! [`super::push_connection`] makes harmless. For a client whose proxy keeps the connection open, the called node
 //! also flushes the response headers before it commits the push or passes it to a peer, which covers its own crash.
 
 use std::collections::HashSet;
@@ -23,6 +23,7 @@ use refquorum_transport::body::box_body;
 use refquorum_types::{NodeId, RefName, RepositoryName};
 use tokio::sync::Notify;
 
+use super::push_connection::consume_push_permission;
 use super::unchanged_refs::find_unchanged_refs;
 use super::upload::{CommandSection, Upload};
 use crate::audit_log::annotate_request;
@@ -32,7 +33,6 @@ use crate::error::{Error, Result};
 use crate::metrics::PushOutcome;
 use crate::proxy::forward_call;
 use crate::response::{Response, build_ok_response, build_response, disable_keep_alive};
-use crate::route::{RepositoryRoute, Route};
 
 const RESULT_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-receive-pack-result");
 /// With `push.followTags`, Git sends tags that its command line does not name.
@@ -44,15 +44,6 @@ const MAX_UNCHARGED_REPORT_SIZE: usize = 4096;
 
 /// `Ok`, or the `ng` reason.
 type CommandResult = Result<(), String>;
-
-/// Returns whether Git follows a response with the POST of a push. So it does after its probe, which has no command.
-pub(crate) fn precedes_push(route: Route<'_>, status: StatusCode) -> bool {
-    match route {
-        Route::Repository(_, RepositoryRoute::PushDiscovery) => status.is_success(),
-        Route::Push(_) => status == StatusCode::UNAUTHORIZED,
-        _ => false,
-    }
-}
 
 pub(crate) async fn serve_push(
     call: &Call<'_>,
@@ -88,9 +79,12 @@ pub(crate) async fn serve_push(
     annotate_request(call.head, |entry| entry.set_push_commands(&section.request.commands));
     if section.request.commands.is_empty() {
         let mut response = build_ok_response(RESULT_TYPE, "");
-        disable_keep_alive(&mut response);
+        if !call.claims.extension.is_single_connection {
+            disable_keep_alive(&mut response);
+        }
         return Ok(response);
     }
+    consume_push_permission(origin);
     let (upload, credential) = match call
         .check_arriving_token()
         .await

@@ -40,6 +40,8 @@ pub(crate) struct Extension {
     pub land_scope: WriteScope,
     /// The service token that has issued this one, and whose revocation ends it.
     pub issuer_id: Option<u128>,
+    /// A push executes only on the connection of its advertisement, which stays open.
+    pub is_single_connection: bool,
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
