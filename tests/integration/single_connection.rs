@@ -72,7 +72,7 @@ fn executes_one_push_per_advertisement_of_the_same_token_and_connection() {
     assert_eq!(remote.read_ref(FAR_1, "refs/heads/work"), None);
     assert_eq!(send_push(&agent, &token, &deletion), 504);
     cluster
-        .call_api(EAST_1, "POST", "tokens/revocations", &serde_json::json!({"token": token}))
+        .call_api(EAST_1, "POST", "tokens/revoke", &serde_json::json!({"token": token}))
         .expect_status(204);
     assert_eq!(send_push(&other_agent, &token, &deletion), 504);
 }
