@@ -368,6 +368,50 @@ fn git_does_not_resend_a_push_to_nginx() {
     check_lost_balancer_response(NGINX_TEMPLATE, create_nginx_command);
 }
 
+fn check_push_affinity(template: &str, create_balancer_command: impl Fn(&Path) -> Command) {
+    let cluster = TestCluster::start_private(&["--set=group_count=8"]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let balancer = start_balancer(&cluster, &remote, template, create_balancer_command, |address| address);
+    local.run_git(&["config", "http.sslCAInfo", balancer.key_file.to_str().unwrap()]);
+    let agent = create_agent(Some(&balancer.key_file)).unwrap();
+    let count_requests = |node_name| {
+        let url = cluster.get_node(node_name).url.replace("http:", "https:") + "/metrics";
+        let text = agent.get(&url).call().unwrap().body_mut().read_to_string().unwrap();
+        ["push_discovery", "receive_pack"].map(|route| {
+            let prefix = format!("refquorum_http_requests_total{{route=\"{route}\",status=\"2xx\"}} ");
+            text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse::<u64>().unwrap()
+        })
+    };
+    // Returns whether east-1 and east-2 have served both requests of a new token's push.
+    let push_commit = || {
+        let request = serde_json::json!({"repository": remote.name, "write": [MAIN]});
+        let response = cluster.call_api(FAR_1, "POST", "tokens", &request).expect_json(201);
+        let token = response["token"].as_str().unwrap();
+        let url = format!("https://git:{token}@{}/{}.git", balancer.address, remote.name);
+        let old_counts = [EAST_1, EAST_2].map(|node_name| (node_name, count_requests(node_name)));
+        local.commit_file("file", token);
+        local.create_command(&["push", &url, "main"]).output().unwrap();
+        old_counts.map(|(node_name, counts)| count_requests(node_name) == counts.map(|count| count + 1))
+    };
+    // A health check that times out moves a request, so a series may be repeated.
+    wait_until("each of 8 pushes uses one node, and both nodes are used", || {
+        let results = [(); 8].map(|()| push_commit());
+        !results.contains(&[false; 2]) && results.iter().any(|result| *result != results[0])
+    });
+}
+
+#[test]
+#[ignore = "needs haproxy; .ci/run runs it"]
+fn haproxy_sends_both_requests_of_a_push_to_one_node() {
+    check_push_affinity(HAPROXY_TEMPLATE, create_haproxy_command);
+}
+
+#[test]
+#[ignore = "needs nginx; .ci/run runs it"]
+fn nginx_sends_both_requests_of_a_push_to_one_node() {
+    check_push_affinity(NGINX_TEMPLATE, create_nginx_command);
+}
+
 /// A closed connection in place of the 502 would make libcurl send the write again.
 #[test]
 #[ignore = "needs haproxy; .ci/run runs it"]
