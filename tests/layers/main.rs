@@ -37,7 +37,6 @@ const CLUSTER_LAYERS: Layers = &[
 const SERVER_LAYERS: Layers = &[
     &["node"],
     &["listener"],
-    &["tls"],
     &["peer_requests"],
     &["dispatch"],
     &["smart_http"],
@@ -53,6 +52,7 @@ const SERVER_LAYERS: Layers = &[
     &["audit_log"],
     &["call"],
     &["state"],
+    &["tls"],
     &["metrics"],
     &["log_output"],
     &["hot_repositories"],
