@@ -3,14 +3,17 @@
 Each entry records one design decision, with the options that were tried and their numbers.
 [`bugs/`](bugs) has an entry for each bug, named after its id. The [known issues](../docs/known-issues.md) say which are open.
 
+- [The audit log shares one non-blocking queue with the other log lines](audit-log.md)
 - [The baseline](baseline.md)
 - [The catalog](catalog.md)
 - [The cost of cleanup and of a replicated push in the storage](cleanup-and-storage-cost.md)
 - [Accepted implies clonable](clonability.md)
 - [Base packs for clones](clone-base-packs.md)
 - [Clones of the large repository](clone-prefixes.md)
+- [Snapshots for depth-1 clones](clone-snapshot.md)
 - [Simulating whole nodes](cluster-simulation.md)
 - [Cluster version and rolling upgrades](cluster-version.md)
+- [Exact walks without generation numbers](commit-walks.md)
 - [Proving continuity after a start](continuity.md)
 - [What the fixes and types of version 7 cost](cost-of-version-7.md)
 - [The delay proxy](delay-proxy.md)
@@ -18,6 +21,7 @@ Each entry records one design decision, with the options that were tried and the
 - [A faster development loop](development-loop.md)
 - [Disk reserve](disk-reserve.md)
 - [Diverged replicas](divergence.md)
+- [Endorsements replace the barrier of a small write](endorsements.md)
 - [Erasing a leaked secret](erasure.md)
 - [Exports as chains of immutable generations](export-generations.md)
 - [Extensible formats](extensible-formats.md)
@@ -62,6 +66,7 @@ Each entry records one design decision, with the options that were tried and the
 - [Threads around a hot replica](replica-threading.md)
 - [Retention by observed running time](retention-by-running-time.md)
 - [A replica that returns](returning-replicas.md)
+- [Logs, comparisons and archives in stateless pages](review-reads.md)
 - [Pruning revocations by a deadline in the token's id](revocation-deadlines.md)
 - [Ending access at a revocation](revocation.md)
 - [Detecting a restored disk](rollback-detection.md)
@@ -78,6 +83,6 @@ Each entry records one design decision, with the options that were tried and the
 - [An explicit state for unfinished imports and restores](transfer-state.md)
 - [Peer transport](transport.md)
 - [Retaining deleted repositories](undelete.md)
-- [Work that awaits a review](unreviewed-work.md)
 - [Writing small packs once](write-once.md)
+- [Write rules are settings in the root, and a transaction carries its token](write-rules.md)
 - [Types for the invariants of a write](write-types.md)
