@@ -9,6 +9,10 @@ pub(crate) const FALLBACK_VALUE_PREFIX: &[u8] = b"f";
 pub(crate) const RECEIPT_ENTRY_PREFIX: &[u8] = b"ke";
 /// A second copy of each archived receipt, ordered by request digest.
 pub(crate) const RECEIPT_INDEX_PREFIX: &[u8] = b"ki";
+/// The events, ordered by register and version.
+pub(crate) const EVENT_PREFIX: &[u8] = b"ve";
+/// Followed by the stamp and the key of an event.
+pub(crate) const EVENT_STAMP_PREFIX: &[u8] = b"vs";
 pub(crate) const REGISTER_AGE_PREFIX: &[u8] = b"a";
 /// Followed by a name. The value is that name with the version of the other side of a divergence.
 pub(crate) const UNATTRIBUTED_WRITE_PREFIX: &[u8] = b"unattributed/";
@@ -32,6 +36,8 @@ mod tests {
             FALLBACK_VALUE_PREFIX,
             RECEIPT_ENTRY_PREFIX,
             RECEIPT_INDEX_PREFIX,
+            EVENT_PREFIX,
+            EVENT_STAMP_PREFIX,
             REGISTER_AGE_PREFIX,
             UNATTRIBUTED_WRITE_PREFIX,
             COLLECTED_COUNT_KEY,

@@ -3,20 +3,24 @@
 
 pub(crate) mod deletion;
 pub(crate) mod erasure_counts;
+pub(crate) mod events;
 pub(crate) mod history;
 pub(crate) mod keys;
 pub(crate) mod receipt_archive;
 pub(crate) mod register_ages;
 pub(crate) mod registers;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::time::SystemTime;
 
 use refquorum_replication::{Record, Register, Registers, SeatCopy};
 use refquorum_storage::{StateBatch, Storage};
-use refquorum_types::{ObjectId, RepositoryId};
+use refquorum_types::{ObjectId, RepositoryId, iterate_ancestors};
 use serde::{Deserialize, Serialize};
 
+use self::events::recorder::EventRecorder;
+use self::events::table::EventTable;
 use self::history::table::HistoryTable;
 use self::receipt_archive::ReceiptTable;
 use self::register_ages::RegisterAgeTable;
@@ -30,7 +34,7 @@ const MIN_SCAN_LENGTH: usize = 8;
 
 pub(crate) type Table = &'static dyn DerivedTable;
 
-pub(crate) const TABLES: [Table; 3] = [&HistoryTable, &ReceiptTable, &RegisterAgeTable];
+pub(crate) const TABLES: [Table; 4] = [&HistoryTable, &ReceiptTable, &RegisterAgeTable, &EventTable];
 
 /// A state key and its value.
 pub(crate) type Row = (Vec<u8>, Vec<u8>);
@@ -125,6 +129,7 @@ pub(crate) struct Step<'a> {
     pub truncation_count: u128,
     /// The newest one that the replica has applied or voted for.
     pub horizon: Horizon,
+    pub event_recorder: &'a EventRecorder,
 }
 
 impl Step<'_> {
@@ -193,6 +198,33 @@ impl RowRange {
         }
         Ok((rows, Some(self)))
     }
+}
+
+/// Implements [`DerivedTable::list_ranges`] for keys that continue `table_prefix` with a register's name and a NUL.
+pub(crate) fn list_version_ranges(
+    table_prefix: &[u8],
+    snapshots: Snapshots<'_>,
+    is_incremental: bool,
+) -> Vec<RowRange> {
+    let (handle, copies) = snapshots;
+    let local = handle.get_registers();
+    let build_range =
+        |prefix, min_version| RowRange { min_version, ..RowRange::from_prefix(handle.get_id(), prefix) };
+    if !is_incremental || local.is_empty() {
+        return vec![build_range(table_prefix.to_vec(), 0)];
+    }
+    let registers = copies.iter().flat_map(|copy| &copy.registers);
+    let newer = registers.filter(|(name, register)| register.version > local.get_version(name.as_str()));
+    let names: BTreeSet<&str> = newer.map(|(name, _)| name.as_str()).collect();
+    let mut ranges = Vec::new();
+    for name in &names {
+        if !iterate_ancestors(name).any(|ancestor| names.contains(ancestor)) {
+            // A write of the name has dropped the tombstones in its directory, which name refs with rows.
+            let prefixes = [b"\0", b"/"].map(|separator| [table_prefix, name.as_bytes(), separator].concat());
+            ranges.extend(prefixes.map(|prefix| build_range(prefix, local.get_version(name))));
+        }
+    }
+    ranges
 }
 
 pub(crate) fn find_register<'a>(copy: &'a SeatCopy, name: &str) -> Option<&'a Register> {

@@ -1,6 +1,5 @@
 //! The history as a derived table.
 
-use std::collections::BTreeMap;
 use std::io;
 
 use refquorum_replication::{Record, Register, ReplacedValue, ReplacementCause, SeatCopy};
@@ -8,8 +7,8 @@ use refquorum_storage::{StateBatch, Storage};
 use refquorum_types::{RefName, RepositoryKey, iterate_ancestors};
 
 use super::entries::{
-    HistoryEntry, build_end_key, build_key, build_key_prefix, decode_entry, decode_name, encode_entry,
-    find_retained_entry, scan_entries,
+    HistoryEntry, build_end_key, build_key, decode_entry, decode_name, encode_entry, find_retained_entry,
+    scan_entries,
 };
 use super::has_history;
 use crate::NodeContext;
@@ -20,7 +19,7 @@ use crate::tables::registers::horizon::{HORIZON_NAME, Horizon};
 use crate::tables::registers::version_horizon::{Truncations, VERSION_HORIZON_NAME};
 use crate::tables::{
     DerivedTable, ReplicaView, Row, RowPage, RowRange, RowSummary, Snapshots, Step, find_newest_register,
-    find_register,
+    find_register, list_version_ranges,
 };
 
 pub(crate) struct HistoryTable;
@@ -143,27 +142,10 @@ impl DerivedTable for HistoryTable {
         is_incremental: bool,
         context: &NodeContext,
     ) -> Vec<RowRange> {
-        let (handle, copies) = snapshots;
-        let local = handle.get_registers();
-        let build_range =
-            |prefix, min_version| RowRange { min_version, ..RowRange::from_prefix(handle.get_id(), prefix) };
-        if !keeps_history(snapshots, context) {
-            return Vec::new();
-        } else if !is_incremental || local.is_empty() {
-            return vec![build_range(HISTORY_PREFIX.to_vec(), 0)];
+        match keeps_history(snapshots, context) {
+            true => list_version_ranges(HISTORY_PREFIX, snapshots, is_incremental),
+            false => Vec::new(),
         }
-        let registers = copies.iter().flat_map(|copy| &copy.registers);
-        let newer = registers.filter(|(name, register)| register.version > local.get_version(name.as_str()));
-        let names: BTreeMap<&str, &RefName> = newer.map(|(name, _)| (name.as_str(), name)).collect();
-        let mut ranges = Vec::new();
-        for (text, name) in &names {
-            if !iterate_ancestors(text).any(|ancestor| names.contains_key(ancestor)) {
-                // A write of the name has dropped the tombstones in its directory, which name refs with entries.
-                let prefixes = [build_key_prefix(name), [HISTORY_PREFIX, text.as_bytes(), b"/"].concat()];
-                ranges.extend(prefixes.map(|prefix| build_range(prefix, local.get_version(text))));
-            }
-        }
-        ranges
     }
 
     fn list_voted_rows(&self, copy: &SeatCopy, snapshots: Snapshots<'_>, context: &NodeContext) -> Vec<Row> {

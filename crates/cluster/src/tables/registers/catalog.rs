@@ -56,6 +56,15 @@ pub(crate) struct CatalogEntry {
     /// Applies until the root has a record, because a creation writes only the entry.
     #[serde(with = "refquorum_types::added_field")]
     pub(crate) initial_transfer_state: Option<TransferState>,
+    /// For events. It omits the renames before cluster version 7.
+    #[serde(with = "refquorum_types::added_field")]
+    pub(crate) former_names: Option<FormerNames>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FormerNames {
+    pub first: RepositoryName,
+    pub previous: RepositoryName,
 }
 
 #[cfg(test)]
@@ -122,6 +131,13 @@ impl Root {
         }
     }
 
+    pub fn get_name(&self) -> Option<&RepositoryName> {
+        match self {
+            Self::Named { name, .. } => Some(name),
+            _ => self.get_record().map(|record| &record.entry.name),
+        }
+    }
+
     pub fn get_retained_record(&self) -> Option<&RootRecord> {
         self.get_record().filter(|record| record.state == RepositoryState::Retained)
     }
@@ -168,6 +184,11 @@ pub(crate) fn find_changed_default_branch(root: Option<&Value>) -> Option<RefNam
     Root::decode_register(root).ok()?.get_record()?.settings.default_branch.clone()
 }
 
+/// The result may be outdated.
+pub(crate) fn read_stored_root(storage: &Storage, repository: &RepositoryId) -> io::Result<Root> {
+    Root::decode_register(read_stored_value(storage, repository, &ROOT_NAME)?.as_ref())
+}
+
 /// Returns the name of a repository by this node's stored state, which may be outdated. It may scan a whole group.
 pub(crate) fn find_stored_name(
     storage: &Storage,
@@ -176,11 +197,8 @@ pub(crate) fn find_stored_name(
     if let RepositoryKey::CatalogEntry(name) = &repository.key {
         return Ok(Some(name.clone()));
     }
-    let root = read_stored_value(storage, repository, &ROOT_NAME)?;
-    match Root::decode_register(root.as_ref())? {
-        Root::Named { name, .. } => return Ok(Some(name)),
-        Root::Recorded { record, .. } => return Ok(Some(record.entry.name)),
-        Root::Unchanged { .. } | Root::Deleted => {}
+    if let Some(name) = read_stored_root(storage, repository)?.get_name() {
+        return Ok(Some(name.clone()));
     }
     for name in storage.list_catalog_names(repository.group, "", None, usize::MAX)? {
         let catalog_id =
@@ -195,6 +213,16 @@ pub(crate) fn find_stored_name(
 }
 
 impl CatalogEntry {
+    /// Returns the name of the events that were recorded before the root had one.
+    pub(crate) fn get_creation_name(&self) -> &RepositoryName {
+        self.former_names.as_ref().map_or(&self.name, |names| &names.first)
+    }
+
+    /// Returns the `former_names` of the entry after a rename.
+    pub(crate) fn build_former_names(&self) -> FormerNames {
+        FormerNames { first: self.get_creation_name().clone(), previous: self.name.clone() }
+    }
+
     /// Returns the settings in `root`, if that validates the entry.
     pub fn find_settings(&self, root: Option<&Bytes>) -> Option<MutableSettings> {
         match Root::decode_bytes(root).ok().filter(|root| root.validates_entry(self))? {

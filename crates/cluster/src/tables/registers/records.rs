@@ -57,7 +57,7 @@ pub(crate) fn encode_records(records: &[Record], digest: Option<u128>, context: 
             Record::Cursor { seat, cursor } => {
                 write_entry(&mut batch, build_key(CURSOR_TAG, &[*seat as u8]), Some(cursor));
             }
-            Record::Replaced(_) => {}
+            Record::Applied(_) | Record::Replaced(_) => {}
         }
         if let Record::Register { name, old, new } = record
             && *name == *ROOT_NAME
@@ -147,6 +147,16 @@ pub(crate) fn list_seat_digests(
         },
     );
     Ok(digests.collect())
+}
+
+/// Lists the repositories of `group` that have a stored vote.
+pub(crate) fn list_voted_repositories(storage: &Storage, group: GroupId) -> io::Result<Vec<RepositoryId>> {
+    let summaries = storage.summarize_repositories(group, None, usize::MAX, &[&[STATE_PREFIX, VOTE_TAG]])?;
+    Ok(summaries
+        .into_iter()
+        .filter(|summary| !summary.entries.is_empty())
+        .map(|summary| summary.repository)
+        .collect())
 }
 
 /// Lists the repositories whose stored state has a divergence.

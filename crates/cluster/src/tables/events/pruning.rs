@@ -1,0 +1,100 @@
+//! Deletes the events that have expired or are purged.
+
+use std::io;
+use std::ops::{ControlFlow, RangeInclusive};
+use std::time::Duration;
+
+use refquorum_storage::{StateBatch, Storage};
+use refquorum_types::RepositoryId;
+
+use super::rows::{StampEntry, build_key, scan_stamp_index, visit_buckets};
+use crate::NodeContext;
+use crate::event_log::clock::Stamp;
+use crate::event_log::event::{Event, EventKind, build_creation_replica};
+use crate::tables::erasure_counts::read_collected_count;
+use crate::tables::registers::catalog::{Root, read_stored_root};
+use crate::tables::registers::horizon::Horizon;
+
+const PAGE_LENGTH: usize = 1024;
+
+/// Deletes the events of `replica` in `stamps` for which `predicate` holds. Blocks.
+fn delete_events(
+    storage: &Storage,
+    replica: &RepositoryId,
+    stamps: RangeInclusive<Stamp>,
+    predicate: impl Fn(&Event) -> bool,
+) -> io::Result<()> {
+    let mut start_after = None;
+    loop {
+        let (entries, mut batch) =
+            (scan_stamp_index(storage, replica, &stamps, start_after, PAGE_LENGTH)?, StateBatch::new());
+        start_after = entries.get(PAGE_LENGTH - 1).map(|last| last.key.clone());
+        for StampEntry { key, stamp, event } in entries {
+            if event.as_ref().is_none_or(&predicate) {
+                batch.delete_key(&key);
+                let event = event.filter(|event| event.stamp <= stamp);
+                event.iter().for_each(|event| batch.delete_key(&build_key(&event.id)));
+            }
+        }
+        if !batch.is_empty() {
+            storage.append_batch(replica, batch);
+        }
+        if start_after.is_none() {
+            return Ok(());
+        }
+        storage.block_until_indexed(storage.get_last_position())?;
+    }
+}
+
+/// Deletes the events from `start` on whose age this node has observed to exceed `max_age`, in the order of their
+/// stamps. Returns the `start` of the next call. Blocks.
+pub(crate) fn prune_expired_events(
+    context: &NodeContext,
+    mut start: Stamp,
+    max_age: Duration,
+) -> io::Result<Stamp> {
+    let (storage, now, mut entry_count) = (&context.storage, context.get_running_time(), 0_usize);
+    let pacer = storage.create_pacer();
+    visit_buckets(storage, start, |entry| {
+        let has_ended = *entry.stamps.end() < context.event_log.clock.get_stamp();
+        if entry.observed_at.compute_age(now) <= max_age || !has_ended {
+            return Ok(ControlFlow::Break(()));
+        }
+        context.event_log.raise_pruned_stamp(*entry.stamps.end());
+        (start, entry_count) = (*entry.stamps.start(), entry_count + 1);
+        delete_events(storage, &entry.replica, entry.stamps, |_| true)?;
+        let position = storage.put_metadata(&entry.key, None);
+        if entry_count.is_multiple_of(PAGE_LENGTH) {
+            storage.block_until_indexed(position)?;
+        }
+        pacer.pace_task();
+        Ok(ControlFlow::Continue(()))
+    })?;
+    Ok(start)
+}
+
+/// Returns whether `repository` is purged, although its events may still be stored. An expiry writes the same root as a
+/// purge, but begins no erasure, and so keeps the events.
+pub(crate) fn is_purged(storage: &Storage, repository: &RepositoryId, root: &Root) -> io::Result<bool> {
+    Ok(matches!(root, Root::Deleted)
+        || (root.is_permanently_deleted()
+            && Horizon::read_stored(storage, repository)?.erasure_count
+                > read_collected_count(storage, repository)?))
+}
+
+/// Deletes all events of `repository` other than its deletions, if it is permanently deleted. Blocks.
+pub(crate) fn erase_purged_events(context: &NodeContext, repository: &RepositoryId) -> io::Result<()> {
+    let storage = &context.storage;
+    storage.block_until_indexed(storage.get_last_position())?;
+    let root = read_stored_root(storage, repository)?;
+    if !root.is_permanently_deleted() {
+        return Ok(());
+    }
+    let name = root.get_record().map(|record| record.entry.get_creation_name().clone());
+    let is_purged = |event: &Event| event.repository == *repository && event.id.kind != EventKind::Deleted;
+    for replica in name.map(|name| build_creation_replica(repository, name)).iter().chain([repository]) {
+        delete_events(storage, replica, Stamp(0)..=Stamp(u64::MAX), is_purged)?;
+    }
+    context.event_log.invalidate_caches(repository);
+    storage.block_until_indexed(storage.get_last_position())
+}

@@ -1,0 +1,120 @@
+//! Event feeds across skipped versions, lost applications, replaced disks and recoveries.
+
+use refquorum_check::history::{Transaction, Update};
+use refquorum_replication::Message;
+
+use super::*;
+use crate::events::Consumer;
+
+impl Simulation {
+    /// Returns a consumer of the cluster's feed and one of the repository's, each with its first cursor.
+    async fn create_consumers(&self) -> [Consumer; 2] {
+        let mut consumers = [None, Some(REPOSITORY)].map(Consumer::new);
+        for consumer in &mut consumers {
+            self.read_to_end(consumer).await;
+        }
+        consumers
+    }
+
+    async fn delete_branch(&self, node: &str, oid: String) -> Result<(), Violation> {
+        let updates = vec![Update { name: REF_NAMES[0].into(), old_oid: Some(oid), new_oid: None }];
+        let request = Request::UpdateRefs(Transaction { updates, ..Transaction::default() });
+        assert_eq!(self.send_request(node, REPOSITORY, request).await?, Response::Success);
+        Ok(())
+    }
+
+    async fn finish_all(&self, consumers: [Consumer; 2]) {
+        for consumer in consumers {
+            self.finish_consumer(consumer).await;
+        }
+    }
+}
+
+#[test]
+fn delivers_the_values_that_two_of_three_remaining_replicas_have_skipped() {
+    run_sequence(&[], 1, async |simulation| {
+        let consumers = simulation.create_consumers().await;
+        simulation.apply_to_machines(&["east-1", "far-1"], Machine::kill_process);
+        simulation.push_commit("west-1", REPOSITORY, false).await?;
+        let oid = simulation.push_commit("west-1", REPOSITORY, false).await?;
+        simulation.delete_branch("west-1", oid).await?;
+        simulation.settle_cluster().await?;
+        sleep(REACTION_TIME).await;
+        simulation.erase_machines(&["west-1", "west-2"]);
+        simulation.finish_all(consumers).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn delivers_an_update_of_which_only_votes_are_left() {
+    run_sequence(&[], 1, async |simulation| {
+        let [consumer, _] = simulation.create_consumers().await;
+        simulation.set_loss_filter(|sender, _, message| {
+            sender == "west-1" && matches!(message, Message::Commit { .. } | Message::BarrierReply(_))
+        });
+        simulation.push_commit("west-1", REPOSITORY, false).await?;
+        simulation.apply_to_machines(&FOUNDER_NAMES, Machine::kill_process);
+        simulation.clear_loss_filter();
+        simulation.start_nodes(&["east-1", "east-2", "west-2", "far-1"]);
+        simulation.finish_consumer(consumer).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn cursors_survive_the_replacement_of_every_disk_without_repeated_events() {
+    run_sequence(&["east-3"], 2, async |simulation| {
+        let idle_consumers = simulation.create_consumers().await;
+        let mut live_consumers = idle_consumers.clone();
+        for name in simulation.scenario.node_names.clone() {
+            simulation.push_commit(name, REPOSITORY, false).await?;
+            for consumer in &mut live_consumers {
+                simulation.read_to_end(consumer).await;
+                assert_eq!(consumer.feed.count_repeated_events(), 0, "{:?}", consumer.feed);
+            }
+            simulation.erase_machines(&[name]);
+            simulation.settle_cluster().await?;
+        }
+        simulation.change_node_through("west-1", "east-1", NodeCommand::Drain).await;
+        let is_drained =
+            |status: &ClusterStatus| find_node(status, "east-1").seat_count == 0 && status.is_settled;
+        simulation.wait_for_status("west-1", "east-1 has no seat", is_drained).await?;
+        simulation.erase_machines(&["west-1", "west-2"]);
+        simulation.finish_all(live_consumers).await;
+        simulation.finish_all(idle_consumers).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn cursor_continues_with_a_new_incarnation_after_a_recovery() {
+    run_sequence(&[], 1, async |simulation| {
+        sleep(REACTION_TIME).await;
+        simulation.create_images();
+        // The restored clocks are far behind the cursors.
+        sleep(20 * REACTION_TIME).await;
+        let mut consumers = simulation.create_consumers().await;
+        simulation.push_commit("west-1", REPOSITORY, false).await?;
+        for consumer in &mut consumers {
+            simulation.read_to_end(consumer).await;
+        }
+        simulation.recorder.borrow_mut().end_period();
+        simulation.erase_machines(&FOUNDER_NAMES[1..]);
+        simulation.get_machine(FOUNDER_NAMES[0]).restore_random_image(Scope::WholeMachine);
+        simulation.record_losses(&simulation.machines, true);
+        simulation.settle_cluster().await?;
+        let oid = simulation.push_commit("west-1", REPOSITORY, true).await?;
+        for mut consumer in consumers {
+            let old_incarnation =
+                consumer.feed.events.pop().expect("the first push has an event").incarnation;
+            simulation.read_to_end(&mut consumer).await;
+            let events = consumer.feed.events.iter();
+            let events =
+                events.filter(|event| event.repository == REPOSITORY && event.incarnation != old_incarnation);
+            let actual: Vec<_> = events.map(|event| (&*event.r#type, event.oid.as_ref())).collect();
+            assert_eq!(actual, [("repository_changed", None), ("ref", Some(&oid))], "{:?}", consumer.feed);
+        }
+        Ok(())
+    });
+}

@@ -1,0 +1,275 @@
+//! The event feeds and the `events` command.
+
+use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+use std::thread;
+
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+const TOPIC: &str = "refs/heads/topic";
+
+#[derive(Clone)]
+struct Consumer<'a> {
+    cluster: &'a TestCluster,
+    token: &'a str,
+    path: String,
+    cursor: String,
+    /// The distinct events so far.
+    events: Vec<Value>,
+    seen_events: BTreeSet<String>,
+}
+
+impl<'a> Consumer<'a> {
+    fn new(cluster: &'a TestCluster, token: &'a str, path: &str) -> Self {
+        let mut page = Value::Null;
+        wait_until("a node returns a cursor", || {
+            let response = cluster.call_api_with_token(token, EAST_1, "GET", path, &Value::Null);
+            page = if response.is_refused() { Value::Null } else { response.expect_json(200) };
+            !page.is_null()
+        });
+        assert_eq!(page["events"], json!([]));
+        let (cursor, (events, seen_events)) =
+            (page["next_cursor"].as_str().unwrap().into(), Default::default());
+        Self { cluster, token, path: path.into(), cursor, events, seen_events }
+    }
+
+    fn for_cluster(cluster: &'a TestCluster) -> Self {
+        Self::new(cluster, &cluster.description.admin_token, "events")
+    }
+
+    fn for_remote(remote: &'a Remote<'a>) -> Self {
+        Self::new(remote.cluster, &remote.token, &format!("repos/{}/events", remote.name))
+    }
+
+    fn send_request(&self, node_name: &str, wait_seconds: u64) -> Response {
+        let path = format!("{}?cursor={}&wait_seconds={wait_seconds}", self.path, self.cursor);
+        self.cluster.call_api_with_token(self.token, node_name, "GET", &path, &Value::Null)
+    }
+
+    /// Returns the length of the page, or `None` after a refusal.
+    fn read_page(&mut self, node_name: &str, wait_seconds: u64) -> Option<usize> {
+        let page =
+            Some(self.send_request(node_name, wait_seconds)).filter(|response| !response.is_refused())?;
+        let page = page.expect_json(200);
+        self.cursor = page["next_cursor"].as_str().unwrap().into();
+        let events = page["events"].as_array().unwrap();
+        let is_new = |event: &&Value| {
+            self.seen_events.insert(format_row(event, &["type", "incarnation", "ref", "version"]))
+        };
+        self.events.extend(events.iter().filter(is_new).cloned());
+        Some(events.len())
+    }
+
+    /// Reads pages until the events include each of `expected`, which has their fields `names`.
+    #[track_caller]
+    fn wait_for_rows(&mut self, node_name: &str, names: &[&str], expected: &[Value]) {
+        let expected: BTreeSet<_> = expected.iter().map(Value::to_string).collect();
+        wait_until(&format!("the feed has {:?}", Vec::from_iter(expected.iter().take(10))), || {
+            assert!(self.read_page(node_name, 1) <= Some(1000));
+            expected.is_subset(&self.events.iter().map(|event| format_row(event, names)).collect())
+        });
+    }
+}
+
+fn format_row(event: &Value, names: &[&str]) -> String {
+    Value::from_iter(names.iter().map(|name| event[name].clone())).to_string()
+}
+
+fn create_main(remote: &Remote<'_>) -> String {
+    remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "content"))
+}
+
+#[test]
+fn reports_each_value_of_a_ref_with_its_subject_through_every_node() {
+    let cluster = TestCluster::get_shared();
+    let (admin, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let request = json!({"repository": admin.name, "write": ["refs/*"], "subject": "agent 42"});
+    let token = cluster.call_api(EAST_1, "POST", "tokens", &request).expect_json(201)["token"]
+        .as_str()
+        .unwrap()
+        .into();
+    let agent = Remote { cluster: &cluster, name: admin.name.clone(), token };
+    let (consumer, oid) = (Consumer::for_remote(&agent), local.commit_file("file", "content"));
+    local.run_git(&["push", &agent.get_url(WEST_1), "main"]);
+    admin.update_refs(EAST_1, &[(TOPIC, None, Some(&oid))]).expect_status(200);
+    admin.update_refs(EAST_1, &[(TOPIC, None, Some(&oid))]).expect_status(409);
+    agent.update_refs(FAR_1, &[(TOPIC, Some(&oid), None)]).expect_status(200);
+    let expected = [
+        json!(["ref", admin.name, MAIN, oid, "agent 42"]),
+        json!(["ref", admin.name, TOPIC, oid, null]),
+        json!(["ref", admin.name, TOPIC, null, "agent 42"]),
+    ];
+    for node_name in NODES {
+        let mut consumer = consumer.clone();
+        consumer.wait_for_rows(node_name, &["type", "repository", "ref", "oid", "subject"], &expected);
+        let mut events: Vec<_> = consumer.events.iter().filter(|event| event["ref"] == TOPIC).collect();
+        events.sort_by_key(|event| event["version"].as_u64().unwrap());
+        assert_eq!((&events[0]["oid"], &events[events.len() - 1]["oid"]), (&json!(oid), &Value::Null));
+    }
+}
+
+#[test]
+fn reports_the_changes_of_a_repository_until_a_purge_erases_them() {
+    let cluster = TestCluster::start_private(&["--set", "group_count=4"]);
+    let mut all_events = Consumer::for_cluster(&cluster);
+    let mut late_consumer = all_events.clone();
+    let [first, second, third] =
+        ["events/first", "events/second", "events/third"].map(|name| cluster.open_remote(name));
+    first.call_api(EAST_1, "PUT", "", &Value::Null).expect_status(201);
+    let (mut own_events, oid) = (Consumer::for_remote(&first), create_main(&first));
+    first.call_api(EAST_1, "POST", "/rename", &json!({"name": second.name})).expect_status(200);
+    second.call_api(WEST_1, "PATCH", "", &json!({"max_stored_size": 1 << 30})).expect_status(200);
+    second.update_refs(WEST_1, &[(TOPIC, None, Some(&oid))]).expect_status(200);
+    second.call_api(WEST_1, "POST", "/rename", &json!({"name": third.name})).expect_status(200);
+    third.call_api(EAST_2, "POST", "/gc", &json!({"retention_seconds": 0, "erase": true})).expect_status(200);
+    third.call_api(WEST_1, "DELETE", "", &Value::Null).expect_status(204);
+    third.call_api(WEST_1, "POST", "/undelete", &Value::Null).expect_status(200);
+    let names = ["type", "repository", "previous_repository", "ref"];
+    let expected = [
+        json!(["repository_created", first.name, null, null]),
+        json!(["ref", first.name, null, MAIN]),
+        json!(["repository_renamed", second.name, first.name, null]),
+        json!(["repository_changed", second.name, null, null]),
+        json!(["ref", second.name, null, TOPIC]),
+        json!(["repository_renamed", third.name, second.name, null]),
+        json!(["repository_changed", third.name, null, null]),
+        json!(["repository_deleted", third.name, null, null]),
+        json!(["repository_undeleted", third.name, null, null]),
+    ];
+    all_events.wait_for_rows(FAR_1, &names, &expected);
+    let incarnation = &all_events.events[0]["incarnation"];
+    assert!(all_events.events.iter().all(|event| event["incarnation"] == *incarnation));
+    own_events.send_request(WEST_2, 0).expect_status(404);
+    own_events.path = format!("repos/{}/events", third.name);
+    own_events.wait_for_rows(WEST_2, &names, &expected[1..]);
+
+    third.call_api(WEST_1, "DELETE", "?purge=true", &Value::Null).expect_status(204);
+    third.call_api(EAST_1, "PUT", "", &Value::Null).expect_status(201);
+    assert_eq!(own_events.send_request(EAST_1, 0).expect_error(410), "cursor_expired");
+    late_consumer.wait_for_rows(
+        FAR_1,
+        &["type"],
+        &[json!(["repository_deleted"]), json!(["repository_created"])],
+    );
+    for event in &late_consumer.events {
+        let is_purged = event["incarnation"] == *incarnation;
+        assert_eq!(
+            event["type"],
+            if is_purged { "repository_deleted" } else { "repository_created" },
+            "{event}"
+        );
+    }
+}
+
+#[test]
+fn divides_a_large_transaction_into_pages_that_any_node_continues() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    let (oid, consumers) =
+        (create_main(&remote), [Consumer::for_remote(&remote), Consumer::for_cluster(&cluster)]);
+    // A node keeps only a part of these events in memory.
+    let names: Vec<_> = (0..2500).map(|index| format!("refs/heads/page/{index}")).collect();
+    let updates: Vec<_> = names.iter().map(|name| (name.as_str(), None, Some(&*oid))).collect();
+    remote.update_refs(EAST_1, &updates).expect_status(200);
+    let expected: Vec<_> = names.iter().map(|name| json!([remote.name, name])).collect();
+    for mut consumer in consumers {
+        assert!([WEST_1, FAR_1].iter().all(|node_name| consumer.read_page(node_name, 0) <= Some(1000)));
+        consumer.wait_for_rows(EAST_2, &["repository", "ref"], &expected);
+    }
+}
+
+#[test]
+fn rejects_invalid_parameters_and_foreign_tokens() {
+    let cluster = TestCluster::get_shared();
+    let [remote, other] = [(); 2].map(|()| cluster.create_remote().issue_token(&[], 3600));
+    let consumer = Consumer::for_remote(&remote);
+    for cursor in ["", "%00", &consumer.cursor[1..], &consumer.cursor.to_lowercase()] {
+        let response = Consumer { cursor: cursor.into(), ..consumer.clone() }.send_request(EAST_1, 0);
+        assert_contains(&response.expect_status(422).text, "query parameter cursor");
+    }
+    assert_contains(&consumer.send_request(EAST_1, 301).expect_status(422).text, "wait_seconds=301");
+    let foreign_cursor = Consumer { cursor: Consumer::for_remote(&other).cursor, ..consumer.clone() };
+    assert_eq!(foreign_cursor.send_request(EAST_1, 0).expect_error(410), "cursor_expired");
+    Consumer { token: &other.token, ..consumer.clone() }.send_request(EAST_1, 0).expect_status(403);
+    Consumer { token: &remote.token, ..Consumer::for_cluster(&cluster) }
+        .send_request(EAST_1, 0)
+        .expect_status(403);
+}
+
+#[test]
+fn long_poll_reveals_no_event_after_the_revocation_of_its_token() {
+    // Only this test causes events in the cluster's feed.
+    let cluster = TestCluster::start_private(&["--set", "group_count=4"]);
+    let mut creations = Consumer::for_cluster(&cluster);
+    let (remote, admin_token) = (cluster.create_remote(), cluster.sign_admin_token());
+    creations.wait_for_rows(EAST_1, &["type"], &[json!(["repository_created"])]);
+    let reader = remote.issue_token(&[], 3600);
+    let consumers = [Consumer::for_remote(&reader), Consumer { token: &admin_token, ..creations }];
+    thread::scope(|scope| {
+        for mut consumer in consumers {
+            scope.spawn(move || {
+                wait_until("the token is rejected", || {
+                    let response = consumer.send_request(FAR_1, 20);
+                    assert!(!response.text.contains(MAIN), "{}", response.text);
+                    let is_rejected = response.status == 401;
+                    if !is_rejected && !response.is_refused() {
+                        consumer.cursor = response.expect_json(200)["next_cursor"].as_str().unwrap().into();
+                    }
+                    is_rejected
+                });
+            });
+        }
+        for token in [&reader.token, &admin_token] {
+            cluster.call_api(EAST_1, "POST", "tokens/revoke", &json!({"token": token})).expect_status(204);
+        }
+        create_main(&remote);
+    });
+}
+
+#[test]
+fn reports_an_expired_cursor_also_after_every_disk_is_replaced() {
+    let cluster = TestCluster::start_private(&["--set", "group_count=1", "--set", "event_retention=1s"]);
+    let remote = cluster.create_remote();
+    let consumers = [Consumer::for_cluster(&cluster), Consumer::for_remote(&remote)];
+    create_main(&remote);
+    let has_expired = |consumer: &Consumer<'_>, node_name| {
+        let response = consumer.send_request(node_name, 0);
+        assert!(!response.text.contains(r#""events":[]"#), "{}", response.text);
+        response.status == 410 && response.text.contains("event_retention=1s")
+    };
+    for consumer in &consumers {
+        wait_until("the cursor has expired", || has_expired(consumer, WEST_1));
+    }
+    // The new disks learn from their sources that events are missing.
+    for node_names in [&[EAST_1, WEST_1][..], &[EAST_2, FAR_1], &[WEST_2]] {
+        cluster.erase_nodes(node_names);
+        cluster.restart_nodes(node_names);
+    }
+    for consumer in &consumers {
+        wait_until("the cursor is still expired", || has_expired(consumer, EAST_1));
+    }
+    let mut new_consumer = Consumer::for_cluster(&cluster);
+    wait_until("a new cursor is valid", || new_consumer.read_page(EAST_1, 0).is_some());
+}
+
+#[test]
+fn command_follows_a_feed_and_resumes_from_its_cursor_file() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    let remote = cluster.create_remote();
+    let line = format!("events {} --cursor-file {}", remote.name, directory.path().join("cursor").display());
+    assert_eq!(cluster.run_admin(&line), "");
+    let oid = create_main(&remote);
+    assert_contains(&cluster.run_admin(&line), &format!("ref {} {MAIN} {oid} -", remote.name));
+
+    let mut command = cluster.create_admin_command(&format!("{line} --follow --json"));
+    let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+    let response = remote.update_refs(WEST_1, &[(TOPIC, None, Some(&oid))]);
+    let lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    let mut events = lines.map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
+    let event = (response.status == 200).then(|| events.find(|event| event["ref"] == TOPIC));
+    child.kill().and_then(|()| child.wait()).unwrap();
+    assert_eq!(event.flatten().expect(&response.text)["oid"], oid);
+}
