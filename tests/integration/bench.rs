@@ -175,6 +175,9 @@ fn api_routes_answer_correctly_and_every_waiter_is_notified() {
         rows.as_array().unwrap().iter().find(is_total).unwrap()["request_count"].as_u64().unwrap()
     };
     assert_eq!(count_requests("long poll", "notification"), 100);
+    for phase_name in ["repository events", "cluster events"] {
+        assert_eq!(count_requests(phase_name, "notification"), 8 * NODES.len() as u64);
+    }
     assert!(count_requests("commit retry", "commit_retry") >= NODES.len() as u64);
     assert!(count_requests("push beside 300 refs", "whole_push") >= NODES.len() as u64);
     assert_answered(&report, &["whole_push"]);

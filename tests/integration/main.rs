@@ -26,6 +26,7 @@ mod disks;
 mod divergence;
 mod erasure;
 mod erasure_races;
+mod events;
 mod evicted_receipts;
 mod export_generations;
 mod failures;

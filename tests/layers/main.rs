@@ -11,6 +11,7 @@ use rules::{Layers, list_violations};
 const CLUSTER_LAYERS: Layers = &[
     &["node"],
     &["migration"],
+    &["events"],
     &["recovery"],
     &["seat_copy"],
     &["membership"],
@@ -26,7 +27,16 @@ const CLUSTER_LAYERS: Layers = &[
     &["tables"],
     &["credential"],
     // `NodeContext` and its fields.
-    &["context", "cluster_clock", "cluster_version", "cluster_view", "disk_stall", "retention", "rpc"],
+    &[
+        "context",
+        "cluster_clock",
+        "cluster_version",
+        "cluster_view",
+        "disk_stall",
+        "event_log",
+        "retention",
+        "rpc",
+    ],
     &["data_directory"],
     &["job"],
     &["environment"],

@@ -1,4 +1,4 @@
-//! The operator's client: the `cluster`, `repo` and `token` commands. It uses only the public HTTP API and
+//! The operator's client: the `cluster`, `repo`, `events` and `token` commands. It uses only the public HTTP API and
 //! the `git` program.
 
 mod bulk;
@@ -6,6 +6,7 @@ mod client;
 mod cluster;
 mod connection;
 mod divergence;
+mod events;
 mod history;
 mod output;
 mod recovery;
@@ -29,6 +30,8 @@ pub enum AdminCommand {
     Cluster(GroupArguments<cluster::ClusterCommand>),
     /// Manage, verify, import, export and restore repositories
     Repo(GroupArguments<repository::RepositoryCommand>),
+    /// Print the changes of one repository or of all
+    Events(events::EventsArguments),
     /// Issue and revoke tokens
     Token(GroupArguments<token::TokenCommand>),
 }
@@ -63,6 +66,7 @@ pub fn run_admin_command(command: AdminCommand) -> Result<ExitCode> {
             transfer::prune::prune_exports(client.as_ref(), Output { is_json: json }, &arguments)
         }
         AdminCommand::Repo(arguments) => arguments.run_with(repository::run_repository_command),
+        AdminCommand::Events(arguments) => events::print_events(arguments),
         AdminCommand::Token(arguments) => arguments.run_with(token::run_token_command),
     };
     let is_broken_pipe = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;

@@ -44,7 +44,7 @@ pub enum Operation {
     RefLookup,
     ColdRefLookup,
     WarmRefLookup,
-    /// From the acknowledgement of an update to the answer of a long poll, or 0 if that came first.
+    /// From the acknowledgement of an update to its event or the answer of a long poll, or 0 if that came first.
     Notification,
     FileRead,
     TreeRead,

@@ -35,6 +35,8 @@ pub enum Record {
         repository: String,
         replicas: Vec<Replica>,
     },
+    /// All that one consumer has received, up to the end of its feed after healing.
+    Feed(crate::feed::Feed),
     /// The result of `git clone --mirror` and `git fsck`.
     Clone {
         node: String,

@@ -9,6 +9,7 @@ pub mod checker;
 mod client;
 pub mod commits;
 mod faults;
+pub mod feed;
 mod final_state;
 mod git;
 pub mod history;
@@ -151,8 +152,10 @@ fn record_history(
     directory: &Path,
     arguments: &CheckArguments,
 ) -> Result<()> {
+    let mut consumers = workload.create_event_consumers();
     let fault_result = thread::scope(|scope| {
         workload.spawn_clients(scope, arguments.clients_per_node, directory)?;
+        consumers.iter_mut().for_each(|consumer| consumer.spawn_follower(scope));
         let kinds = if arguments.faults.is_empty() { FaultKind::value_variants() } else { &arguments.faults };
         let result = match cluster.filter(|_| !arguments.no_faults) {
             Some(cluster) => faults::run_faults(cluster, workload, kinds, arguments.duration),
@@ -167,6 +170,9 @@ fn record_history(
     match fault_result.and_then(|()| final_state::wait_until_ready(workload)) {
         Ok(()) => {
             workload.recorder.append_record(&Record::Healed(workload.recorder.get_time()));
+            thread::scope(|scope| {
+                consumers.into_iter().for_each(|consumer| _ = scope.spawn(|| consumer.finish_feed()))
+            });
             final_state::read_final_state(workload, directory);
         }
         Err(error) => workload.recorder.record_recovery_failure(format!("{error:#}")),

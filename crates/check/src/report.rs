@@ -37,6 +37,12 @@ pub fn print_counts(records: &[Record]) {
     for (interface, counts) in rows.into_iter().chain([("total", totals)]) {
         println!("{interface:20}{}", counts.map(|count| format!("{count:>10}")).concat());
     }
+    for record in records {
+        if let Record::Feed(feed) = record {
+            let (scope, count) = (feed.repository.as_deref().unwrap_or("the cluster"), feed.events.len());
+            println!("{} of {scope}: {count} events, {} repeated", feed.name, feed.count_repeated_events());
+        }
+    }
     let fault_count = records.iter().filter(|record| matches!(record, Record::Fault(_))).count();
     println!("{} operations, {fault_count} recorded faults", totals.iter().sum::<usize>());
 }

@@ -29,6 +29,7 @@ use crate::cluster_view::relays::PeerConnectivity;
 use crate::disk_stall::LogProgress;
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::{BlockingPool, Environment, Executor, PeerNetwork, TaskHandle};
+use crate::event_log::EventLog;
 use crate::job::{JobRegistry, JobSpec, JobStep};
 use crate::retention::RunningClock;
 use crate::{Error, Result, StartError};
@@ -76,6 +77,7 @@ pub struct NodeContext {
     /// See [`Self::set_token_keys`].
     pub(crate) key_fingerprints: ArcSwap<Vec<KeyFingerprint>>,
     pub(crate) running_clock: RunningClock,
+    pub(crate) event_log: EventLog,
     pub(crate) counters: Counters,
     pub(crate) jobs: JobRegistry,
     pub(crate) started_at: Instant,
@@ -110,6 +112,7 @@ impl NodeContext {
             incomplete_replicas: IncompleteReplicas::load_stored(storage.clone())?,
             cluster_clock: ClusterClock::load_stored(&storage)?,
             running_clock: RunningClock::load_stored(&storage)?,
+            event_log: EventLog::load_stored(storage.clone())?,
             config,
             node_id,
             environment,

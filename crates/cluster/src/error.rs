@@ -25,6 +25,8 @@ pub enum Error {
     /// The repository was renamed, deleted or moved to other nodes after it was opened. The caller opens it again.
     #[error("overloaded: the repository was renamed, deleted or moved during the request")]
     Moved,
+    #[error("the cursor has expired: {0}; request a new one without the parameter cursor")]
+    CursorExpired(String),
     #[error("the token has been revoked")]
     RevokedToken,
     /// The token has become invalid during the request.

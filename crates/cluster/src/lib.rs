@@ -18,6 +18,8 @@ mod divergence;
 mod encoding;
 pub mod environment;
 mod error;
+mod event_log;
+mod events;
 mod job;
 mod maintenance;
 mod membership;
@@ -47,6 +49,8 @@ pub use divergence::{
 };
 pub use environment::BackgroundRuntime;
 pub use error::{Error, Result, StartError};
+pub use event_log::event::{Event, EventKind};
+pub use events::{EventCursor, EventPage, Events};
 pub use membership::{
     ClusterStatus, DedicatedGroup, Initialization, MembershipDriver, NodeCommand, NodeReport, NodeStatus,
     initialize_node, request_founding,

@@ -8,6 +8,7 @@ mod clocks;
 mod coroutine;
 mod environment;
 mod episodes;
+mod events;
 mod executor;
 mod faults;
 mod frontend;

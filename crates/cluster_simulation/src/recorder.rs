@@ -23,7 +23,7 @@ pub type OperationId = (usize, usize);
 
 impl Recorder {
     /// Each result is later than the previous one, because many events have the same virtual time.
-    fn allocate_time(&mut self) -> Time {
+    pub fn allocate_time(&mut self) -> Time {
         self.last_time = (self.last_time + 1).max(get_true_duration().as_nanos() as Time);
         self.last_time
     }
@@ -56,7 +56,7 @@ impl Recorder {
         self.is_recording = false;
     }
 
-    fn add_record(&mut self, record: Record) -> Option<OperationId> {
+    pub fn add_record(&mut self, record: Record) -> Option<OperationId> {
         let period_index = self.get_period_index()?;
         self.periods[period_index].push(record);
         Some((period_index, self.periods[period_index].len() - 1))

@@ -97,6 +97,7 @@ impl Simulation {
         self.create_cluster();
         self.settle_cluster().await?;
         self.create_images();
+        self.start_consumers();
         if self.scenario.has_clock_faults {
             spawn_task(CONTROL_PROCESS, self.clone().run_clock_faults());
             spawn_task(CONTROL_PROCESS, self.clone().run_retention_client());
@@ -109,6 +110,7 @@ impl Simulation {
         self.wait_for_next_fault().await;
         self.end_faults().await?;
         self.stop_clients().await;
+        self.finish_consumers().await;
         if self.scenario.has_clock_faults {
             sleep(COLLECTION_DELAY).await;
             self.check_retained_items().await;

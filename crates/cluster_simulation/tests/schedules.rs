@@ -25,6 +25,7 @@ fn run_seeds(seeds: Range<u64>) {
         "CollectGarbage Success",
         "RenameRepository Success",
         "UndeleteRepository Success",
+        "feed events",
         "fault Reboot",
         "fault Rollback",
         "command Recover",

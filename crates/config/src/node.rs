@@ -47,6 +47,9 @@ pub struct NodeConfig {
     /// How long objects are kept after they become unreachable.
     #[serde(default = "get_default_retention", deserialize_with = "deserialize_duration")]
     pub retention: Duration,
+    /// How long a cursor of an event feed stays valid.
+    #[serde(default = "get_default_event_retention", deserialize_with = "deserialize_duration")]
+    pub event_retention: Duration,
     /// The pause between two passes that verify all stored data.
     #[serde(default = "get_default_scrub_interval", deserialize_with = "deserialize_duration")]
     pub scrub_interval: Duration,
@@ -239,6 +242,10 @@ fn get_default_group_count() -> u32 {
 
 fn get_default_worker_threads() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+fn get_default_event_retention() -> Duration {
+    Duration::from_hours(24)
 }
 
 fn get_default_retention() -> Duration {

@@ -115,6 +115,7 @@ fn check_ranges(config: &NodeConfig) -> Result<(), Violation> {
         ("weight", config.weight.into(), 1..=u64::MAX),
         ("group_count", config.group_count.into(), 1..=MAX_GROUP_COUNT.into()),
         ("worker_threads", config.worker_threads as u64, 1..=MAX_WORKER_THREADS as u64),
+        ("event_retention", config.event_retention.as_secs(), 1..=u32::MAX.into()),
         ("scrub_rate", config.scrub_rate.unwrap_or(1), 1..=u64::MAX),
         ("copy_rate", config.copy_rate, 1..=u64::MAX),
         ("limits.memory_budget", limits.memory_budget, crate::memory::MIN_MEMORY_BUDGET..=u64::MAX),

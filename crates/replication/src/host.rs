@@ -39,6 +39,8 @@ pub enum Record {
         cursor: Cursor,
     },
     Divergence(Option<Divergence>),
+    /// Precedes the registers that the transaction changes. It is not part of the [`StoredState`].
+    Applied(Arc<crate::Transaction>),
     /// Follows the registers of its change. It is not part of the [`StoredState`].
     Replaced(ReplacedValue),
 }

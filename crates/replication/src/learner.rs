@@ -117,6 +117,7 @@ impl<H: Host> Replica<H> {
                     );
                 }
                 if is_committed {
+                    self.records.push(crate::Record::Applied(transaction.clone()));
                     self.change_registers(transaction.compute_changes(&self.committed.registers), Some(id));
                 }
             }

@@ -12,7 +12,9 @@ use refquorum_git::upload_pack::ProtocolVersion;
 use refquorum_transport::Body;
 use refquorum_types::RepositoryName;
 
-use crate::api::{audit, cluster, commits, contents, divergences, openapi, refs, repositories, tokens};
+use crate::api::{
+    audit, cluster, commits, contents, divergences, events, openapi, refs, repositories, tokens,
+};
 use crate::body::RequestBody;
 use crate::call::{
     Call, MAX_ATTEMPT_COUNT, Origin, REQUEST_ID_HEADER, RequestId, confirm_answer, get_protocol_version,
@@ -24,7 +26,6 @@ use crate::read_batch::ReadBatch;
 use crate::response::{Response, TEXT_TYPE, build_error_response, build_ok_response, disable_keep_alive};
 use crate::route::{
     API_PREFIX, Access, AdminRoute, AdminScope, BodyUse, PublicRoute, RepositoryRoute, Route, RouteClass,
-    find_parameter,
 };
 use crate::route_proxy::{forward_route, is_long_poll};
 use crate::smart_http::{advertisement, fetch, push};
@@ -151,9 +152,8 @@ async fn serve_route(
     if route.is_write() || spec.body != BodyUse::Empty {
         call.check_arriving_token().await?;
     }
-    if let (Origin::Client(connection), Route::Repository(_, RepositoryRoute::ReadRef { .. })) =
-        (origin, route)
-        && find_parameter(head.uri.query(), "wait_seconds").is_some()
+    if let Origin::Client(connection) = origin
+        && route.is_long_poll(head.uri.query())
     {
         connection.begin_long_poll();
     }
@@ -294,6 +294,7 @@ async fn serve_admin_route(call: &Call<'_>, route: AdminRoute<'_>) -> Result<Res
         AdminRoute::CollectGarbage(name) => repositories::collect_garbage(call, name).await,
         AdminRoute::RevokeToken => tokens::revoke_token(call).await,
         AdminRoute::ListRevocations => tokens::list_revocations(call).await,
+        AdminRoute::ReadEvents => events::read_cluster_events(call).await,
         AdminRoute::DescribeCluster => cluster::describe_cluster(call).await,
         AdminRoute::DrainNode(name) => cluster::drain_node(call, name).await,
         AdminRoute::ReplaceNode(name) => cluster::replace_node(call, name).await,
@@ -336,6 +337,7 @@ async fn serve_repository_route(
         }
         RepositoryRoute::FetchDiscovery => Box::pin(advertisement::advertise_fetch(call, repository)).await,
         RepositoryRoute::PushDiscovery => Box::pin(advertisement::advertise_push(call, repository)).await,
+        RepositoryRoute::ReadEvents => Box::pin(events::read_repository_events(call, repository)).await,
         RepositoryRoute::Describe => Box::pin(repositories::describe_repository(repository)).await,
         // Like the cluster status, this must show an operator why there is no majority.
         RepositoryRoute::ListReplicas if call.claims.is_admin() => {

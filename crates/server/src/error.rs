@@ -110,6 +110,7 @@ impl Error {
                 (StatusCode::NOT_FOUND, "repository_not_found")
             }
             ClusterError::RepositoryExists(_) => (StatusCode::CONFLICT, "repository_exists"),
+            ClusterError::CursorExpired(_) => (StatusCode::GONE, "cursor_expired"),
             ClusterError::UpgradeRequired { .. } => (StatusCode::CONFLICT, "upgrade_required"),
             ClusterError::Elsewhere(_) | ClusterError::NoQuorum(_) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "no_quorum")

@@ -33,7 +33,7 @@ fn is_ref_read(call: &Call<'_>, route: Route<'_>) -> bool {
 }
 
 pub(crate) fn is_long_poll(call: &Call<'_>, route: Route<'_>) -> bool {
-    matches!(route, Route::Repository(_, RepositoryRoute::ReadRef { .. })) && !is_ref_read(call, route)
+    route.is_long_poll(call.head.uri.query())
 }
 
 /// A shutdown of this node ends the wait, as it does on a replica.

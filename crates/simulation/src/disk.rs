@@ -107,7 +107,7 @@ impl Image {
             Record::Vote { transaction, vote: None } => drop(self.votes.remove(transaction)),
             Record::Cursor { seat, cursor } => self.cursors[*seat] = *cursor,
             Record::Divergence(divergence) => self.divergence = divergence.clone(),
-            Record::Replaced(_) => {}
+            Record::Applied(_) | Record::Replaced(_) => {}
         }
     }
 }

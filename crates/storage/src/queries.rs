@@ -131,7 +131,17 @@ impl Storage {
     }
 
     pub fn scan_metadata(&self, key_prefix: &[u8]) -> io::Result<Vec<KeyValue>> {
-        self.scan_namespace(&Key::new(Table::Metadata), key_prefix, None, usize::MAX)
+        self.scan_metadata_page(key_prefix, None, usize::MAX)
+    }
+
+    /// Like [`Self::scan_state`], for the node's metadata.
+    pub fn scan_metadata_page(
+        &self,
+        key_prefix: &[u8],
+        start_after: Option<&[u8]>,
+        limit: usize,
+    ) -> io::Result<Vec<KeyValue>> {
+        self.scan_namespace(&Key::new(Table::Metadata), key_prefix, start_after, limit)
     }
 
     /// Lists the scheduled collections that are due at `now`, earliest first.

@@ -3,6 +3,7 @@
 mod atomicity;
 mod availability;
 mod catalog;
+mod events;
 mod idempotency;
 mod ref_history;
 mod refs;
@@ -37,6 +38,7 @@ pub enum Guarantee {
     Catalog,
     Idempotency,
     LongPoll,
+    Events,
     Convergence,
     Recovery,
     RefusalTime,
@@ -94,6 +96,7 @@ pub fn check_history(records: &[Record]) -> Vec<Violation> {
     let mut add_violation =
         |guarantee, message| violations.push(Violation { guarantee, message, operation: None });
     let (mut healing_time, mut retention, mut are_faults_recorded) = (Time::MAX, 0, false);
+    let mut feeds = Vec::new();
     for record in records {
         match record {
             Record::Setup { retention: time, are_faults_recorded: are_recorded } => {
@@ -101,6 +104,7 @@ pub fn check_history(records: &[Record]) -> Vec<Violation> {
             }
             Record::Operation(operation) => operations.push(operation),
             Record::Fault(fault) => faults.push(fault),
+            Record::Feed(feed) => feeds.push(feed),
             Record::Healed(time) => healing_time = *time,
             Record::Replicas { repository, replicas } if !has_converged(replicas) => {
                 add_violation(
@@ -122,6 +126,9 @@ pub fn check_history(records: &[Record]) -> Vec<Violation> {
     are_faults_recorded |= !faults.is_empty();
     revocation::check_revocations(&operations, &mut violations);
     let keyed_writes = idempotency::check_attempts(&operations, &mut violations);
+    let all_writes: Vec<_> = operations.iter().copied().chain(&keyed_writes).collect();
+    feeds.iter().for_each(|feed| events::check_feed(feed, &all_writes, &mut violations));
+    feeds.retain(|feed| !feed.follows_unrecorded_writes);
     let mut repositories: BTreeMap<&str, Vec<&Operation>> = BTreeMap::new();
     let mut catalog_sets: BTreeMap<&str, Vec<&Operation>> = BTreeMap::new();
     for operation in operations {
@@ -151,8 +158,10 @@ pub fn check_history(records: &[Record]) -> Vec<Violation> {
             None => repositories.entry(&write.repository).or_default().push(write),
         }
     }
-    for operations in repositories.into_values() {
-        let history = RepositoryHistory::new(operations);
+    for (name, operations) in repositories {
+        let events = feeds.iter().flat_map(|feed| &feed.events).filter(|event| event.repository == name);
+        let history = RepositoryHistory::new(operations, events.collect());
+        events::check_values(&history, &mut violations);
         refs::check_read_values(&history, &mut violations);
         refs::check_registers(&history, healing_time, &mut violations);
         refs::check_fetches(&history, &mut violations);

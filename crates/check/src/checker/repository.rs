@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::slice;
 
+use crate::feed::Event;
 use crate::history::{Operation, Refs, Request, Response, Time, Transaction, Update, WATCH_TIMEOUT};
 
 /// A ref name and an oid.
@@ -33,6 +34,8 @@ pub struct RepositoryHistory<'a> {
     pub names: BTreeSet<&'a str>,
     pub writes: Vec<Write<'a>>,
     pub reads: Vec<Read<'a>>,
+    /// Those of all feeds.
+    pub events: Vec<&'a Event>,
     /// Indexes of `writes`, with the update that sets the value.
     pub writers: HashMap<RefValue<'a>, Vec<(usize, &'a Update)>>,
     /// The earliest end and the latest start of the reads that returned a value.
@@ -40,8 +43,8 @@ pub struct RepositoryHistory<'a> {
 }
 
 impl<'a> RepositoryHistory<'a> {
-    pub fn new(operations: Vec<&'a Operation>) -> Self {
-        let mut history = Self::default();
+    pub fn new(operations: Vec<&'a Operation>, events: Vec<&'a Event>) -> Self {
+        let mut history = Self { events, ..Self::default() };
         for (operation_index, operation) in operations.iter().copied().enumerate() {
             match (&operation.request, &operation.response) {
                 (Request::UpdateRefs(transaction), _) => {
@@ -102,10 +105,12 @@ impl<'a> RepositoryHistory<'a> {
         self.reads.push(read);
     }
 
-    /// Once a read has returned a value that only one transaction sets, that whole transaction has committed.
+    /// Once a read or an event has shown a value that only one transaction sets, that whole transaction has committed.
     fn resolve_unknown_writes(&mut self) {
-        for (value, writers) in &self.writers {
-            if let ([(index, _)], Some((read_end, _))) = (&writers[..], self.read_times.get(value)) {
+        let reads = self.read_times.iter().map(|(value, (end, _))| (*value, end));
+        let events = self.events.iter().filter_map(|event| Some((event.get_value()?, &event.time)));
+        for (value, read_end) in reads.chain(events) {
+            if let Some([(index, _)]) = self.writers.get(&value).map(Vec::as_slice) {
                 let write = &mut self.writes[*index];
                 if *read_end >= write.start {
                     write.end = Some(write.end.map_or(*read_end, |end| end.min(*read_end)));

@@ -2,6 +2,7 @@
 
 mod catalog;
 mod commits;
+mod events;
 mod git;
 mod idempotency;
 mod ref_history;
@@ -53,6 +54,7 @@ pub enum ClientKind {
     /// Undeletes and purges repositories.
     Undelete,
     Revocation,
+    Events,
 }
 
 pub struct Workload<'a> {

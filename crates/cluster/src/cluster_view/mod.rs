@@ -80,6 +80,12 @@ impl Membership {
         self.view.load().recovery_epoch
     }
 
+    /// Returns the generation of the latest recovery of `group`, or 0.
+    pub fn get_generation(&self, group: GroupId) -> u64 {
+        let view = self.view.load();
+        view.state.map.as_ref().and_then(|map| map.recoveries.get(&group)).map_or(0, |last| last.generation)
+    }
+
     /// Identifies this node's disk, and with it the meaning of its log positions.
     pub fn get_storage_id(&self) -> u64 {
         self.view.load().state.identity.storage_id

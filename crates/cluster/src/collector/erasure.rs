@@ -28,6 +28,7 @@ use crate::environment::BlockingPool;
 use crate::replica_host::{ReadOptions, ReplicaHandle};
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::erasure_counts::read_stored_count;
+use crate::tables::events::pruning::erase_purged_events;
 use crate::tables::keys::{COLLECTED_COUNT_KEY, ERASED_COUNT_KEY};
 use crate::tables::registers::horizon::{HORIZON_NAME, Horizon};
 
@@ -224,6 +225,10 @@ impl Collector {
         )?;
         let removed_count =
             self.collect_garbage(handle.clone(), retention, CollectionMode::Exhaustive).await?;
+        let (context, repository) = (self.context.clone(), handle.id.clone());
+        self.context
+            .run_in_pool(BlockingPool::NormalPriority, move || erase_purged_events(&context, &repository))
+            .await?;
         self.raise_count(&handle.id, COLLECTED_COUNT_KEY, erasure_count).await?;
         if self.read_count(&handle.id, ERASED_COUNT_KEY)? < erasure_count {
             self.schedule_collection(&handle.id, self.context.get_system_time());
@@ -245,6 +250,7 @@ impl Collector {
         self.context.run_in_pool(BlockingPool::NormalPriority, erase_bytes).await?;
         for (repository, count) in repositories.iter().zip(counts) {
             self.replicas.transfer.object_cache.remove_repository(CacheKey::from_repository(repository));
+            self.context.event_log.invalidate_caches(repository);
             self.raise_count(repository, ERASED_COUNT_KEY, count).await?;
         }
         Ok(())

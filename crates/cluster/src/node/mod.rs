@@ -15,6 +15,7 @@ use self::peer::PeerEndpoint;
 use crate::anti_entropy::AntiEntropy;
 use crate::data_directory::{build_storage_options, open_storage};
 use crate::environment::{Environment, PeerNetwork, SystemEnvironment, VmGeneration};
+use crate::events::{self, Events};
 use crate::object_transfer::ObjectTransfer;
 use crate::object_transfer::repair::RepairQueue;
 use crate::replica_host::ReplicaHost;
@@ -34,6 +35,7 @@ pub struct Cluster {
     pub membership: Arc<MembershipDriver>,
     pub repositories: Arc<Repositories>,
     pub divergences: Arc<Divergences>,
+    pub events: Arc<Events>,
     pub proxy: Proxy,
     router: Router,
 }
@@ -86,6 +88,7 @@ impl Cluster {
         let repositories = Arc::new(Repositories::new(replicas.clone()));
         let proxy = Proxy::new(repositories.intents.clone(), transfer.clone());
         let divergences = Arc::new(Divergences::new(replicas.clone()));
+        let events = Arc::new(Events::new(replicas.clone()));
         let mut router = Router::default();
         context.add_routes(&mut router);
         transfer.add_routes(&mut router);
@@ -96,6 +99,7 @@ impl Cluster {
         recovery::add_routes(&membership, &mut router);
         repositories.add_routes(&mut router);
         divergences.add_routes(&mut router);
+        events.add_routes(&mut router);
         let cluster = Arc::new(Self {
             context,
             transfer,
@@ -104,6 +108,7 @@ impl Cluster {
             membership,
             repositories,
             divergences,
+            events,
             proxy,
             router,
         });
@@ -119,11 +124,13 @@ impl Cluster {
         anti_entropy::start_jobs(&cluster.anti_entropy);
         repository::start_jobs(&cluster.repositories);
         maintenance::start_jobs(&cluster.repositories);
+        events::start_jobs(&cluster.events);
         Ok(cluster)
     }
 
     /// Refuses new requests of peers, and waits until those in progress have their responses.
     pub async fn drain_peer_requests(&self) {
+        self.events.refuse_peer_readers();
         self.context.transport.drain_connections().await;
     }
 

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Cluster;
 use crate::cluster_view::relays::Connectivity;
 use crate::encoding::{decode_value, encode_value};
+use crate::event_log::clock::Stamp;
 use crate::proxy::HOP_COUNT_HEADER;
 use crate::rpc::build_response;
 
@@ -28,6 +29,8 @@ struct Heartbeat {
     cluster_time: Option<SystemTime>,
     #[serde(with = "refquorum_types::added_field")]
     has_incomplete_replicas: bool,
+    #[serde(with = "refquorum_types::added_field")]
+    event_stamp: Stamp,
 }
 
 #[cfg(test)]
@@ -59,6 +62,7 @@ impl PeerHandler for PeerEndpoint {
             advertised_address: context.config.peer_network.advertised_address.clone(),
             cluster_time: context.get_min_cluster_time(),
             has_incomplete_replicas: context.incomplete_replicas.has_replicas(),
+            event_stamp: context.export_event_stamp(),
         };
         encode_value(&heartbeat).into()
     }
@@ -71,6 +75,7 @@ impl PeerHandler for PeerEndpoint {
                     self.0.membership.record_peer_address(sender, heartbeat.advertised_address);
                     self.0.context.ballot_clock.observe_round(heartbeat.ballot_round);
                     self.0.context.observe_peer_time(sender, heartbeat.cluster_time);
+                    self.0.context.event_log.clock.observe_stamp(heartbeat.event_stamp);
                     self.0.context.record_connectivity(sender, heartbeat.connectivity);
                     self.0.anti_entropy.record_position(sender, heartbeat.indexed_position);
                     self.0.transfer.record_disk_space(sender, heartbeat.disk_space);

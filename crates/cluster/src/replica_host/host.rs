@@ -23,6 +23,7 @@ use crate::context::{BALLOT_CEILING_KEY, NodeContext};
 use crate::encoding::encode_value;
 use crate::object_transfer::TransferTarget;
 use crate::object_transfer::insertion_gate::update_insertion_gate;
+use crate::tables::events::recorder::EventRecorder;
 use crate::tables::history::fallback_values::record_fallback_values;
 use crate::tables::registers::horizon::{HORIZON_NAME, Horizon, KnownTruncationCount};
 use crate::tables::registers::records::encode_records;
@@ -51,6 +52,7 @@ pub(crate) struct NodeHost {
     history_horizon: Horizon,
     truncation_count: Arc<KnownTruncationCount>,
     watchers: HashMap<RefName, Arc<Notify>>,
+    pub event_recorder: EventRecorder,
     pub(super) recent_pins: RecentPins,
     pub(super) effects: Vec<Effect>,
     /// One sync serves all steps of a batch.
@@ -73,6 +75,7 @@ impl NodeHost {
         truncation_count.raise_count(horizon.truncation_count);
         Self {
             truncation_count,
+            event_recorder: EventRecorder::new(repository.clone(), state),
             context,
             repository,
             objects,
@@ -214,11 +217,14 @@ impl Host for NodeHost {
         }
         let mut batch = encode_records(&records, digest, &self.context);
         let (truncation_count, horizon) = (self.get_truncation_count(), self.history_horizon);
-        let step = Step { context: &self.context, records: &records, truncation_count, horizon };
+        let event_recorder = &self.event_recorder;
+        let step =
+            Step { context: &self.context, records: &records, truncation_count, horizon, event_recorder };
         TABLES.iter().for_each(|table| table.record_step(&mut batch, &step));
         if self.may_lack_objects() {
             record_fallback_values(&mut batch, &step, &self.objects);
         }
+        self.event_recorder.update_name(&records);
         self.context.storage.append_batch(&self.repository, batch)
     }
 

@@ -25,6 +25,7 @@ use refquorum_replication::Settings;
 use tokio::sync::Semaphore;
 
 pub(crate) use self::driver::{Event, ReadOptions};
+pub(crate) use self::host::NodeHost;
 pub(crate) use self::objects::list_common_tips;
 use self::revocation::RevocationTracker;
 pub(crate) use self::table::{ReplicaHandle, ReplicaTable};

@@ -279,7 +279,7 @@ impl Repository {
     /// Waits until this node misses changes that another node can see. For a proxied request, that is the sender, to
     /// which the next read returns a refusal. Otherwise it is a relay, which [`Error::Elsewhere`] names.
     /// A node without space for updates learns of them only from the next read.
-    async fn wait_for_isolation(&self) -> Result<()> {
+    pub(crate) async fn wait_for_isolation(&self) -> Result<()> {
         let (context, group) = (&self.repositories.context, self.handle.id.group);
         loop {
             tokio::time::sleep(CONNECTIVITY_POLL_INTERVAL).await;

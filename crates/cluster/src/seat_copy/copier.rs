@@ -92,6 +92,7 @@ impl MembershipDriver {
             .map(|&(node, assumption)| self.call_node(node, build_request(assumption)));
         let exports = try_join_all(requests).await?;
         for ((node, _), export) in sources.assumptions.iter().zip(&exports) {
+            self.context.import_log_bounds(export.log_bounds);
             let is_outdated = || {
                 let state = &self.context.membership.view.load().state;
                 state.get_map_version() < export.map_version

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::encoding::encode_value;
+use crate::event_log::clock::LogBounds;
 use crate::membership::MembershipDriver;
 use crate::object_transfer::fetch::PackRequest;
 use crate::rpc::{Rpc, RpcResult};
@@ -36,6 +37,8 @@ pub(crate) struct Export<T> {
     pub occupancy: Option<Occupancy>,
     pub map_version: u64,
     pub revocation_version: u64,
+    #[serde(with = "refquorum_types::added_field")]
+    pub log_bounds: LogBounds,
 }
 
 /// Consecutive repositories of a group, each with a digest of its registers and votes.
@@ -190,6 +193,7 @@ impl MembershipDriver {
         Ok(Export {
             value,
             occupancy,
+            log_bounds: self.context.export_log_bounds(),
             map_version: state.get_map_version(),
             revocation_version: state.revocations.version,
         })

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use refquorum_membership::{CopyKind, Sources};
-use refquorum_replication::SeatCopy;
+use refquorum_replication::{Replica, SeatCopy};
 use refquorum_storage::Pin;
 use refquorum_types::{NodeId, ObjectId, RepositoryId};
 
@@ -18,7 +18,7 @@ use crate::membership::MembershipDriver;
 use crate::object_transfer::division::remove_duplicates;
 use crate::object_transfer::fetch::{Boundary, PackRequest, Purpose};
 use crate::replica_host::register_space::RegisterChange;
-use crate::replica_host::{ReplicaHandle, list_common_tips};
+use crate::replica_host::{NodeHost, ReplicaHandle, ReplicaHost, list_common_tips};
 use crate::rpc::{RpcResult, Service};
 use crate::tables::registers::horizon::Horizon;
 
@@ -140,7 +140,7 @@ impl Importer<'_> {
             let import_copies = move || {
                 check_import_space(&replicas.context, &task_handle, &copies)?;
                 io::Result::Ok(
-                    replicas.drive_replica(&task_handle, |replica| replica.import_without_objects(&copies)),
+                    replicas.drive_import(&task_handle, |replica| replica.import_without_objects(&copies)),
                 )
             };
             let Err(wants) = self.driver.context.run_blocking(import_copies).await? else { return Ok(()) };
@@ -236,7 +236,7 @@ impl Importer<'_> {
             if kind == CopyKind::FirstPass {
                 copies.iter_mut().for_each(|copy| copy.votes.clear());
             }
-            let result = replicas.drive_replica(&handle, |replica| replica.import_seat_copies(&copies));
+            let result = replicas.drive_import(&handle, |replica| replica.import_seat_copies(&copies));
             result.map_err(|_| format!("the import of {:?} lacks objects", handle.id))?;
             RpcResult::Ok(())
         };
@@ -248,6 +248,24 @@ impl Importer<'_> {
             collector.collect_after_import(&handle).await?;
         }
         Ok(())
+    }
+}
+
+impl ReplicaHost {
+    /// Like [`Self::drive_replica`], but records no events for the registers that `import` stores.
+    fn drive_import<T>(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        import: impl FnOnce(&mut Replica<NodeHost>) -> T,
+    ) -> T {
+        self.drive_replica(handle, |replica| {
+            // The step of an acceptor can also apply transactions that no source had.
+            let is_acceptor = self.context.membership.get_acceptor_seats(&handle.id).is_some();
+            replica.get_host_mut().event_recorder.is_importing = !is_acceptor;
+            let result = import(replica);
+            replica.get_host_mut().event_recorder.is_importing = false;
+            result
+        })
     }
 }
 

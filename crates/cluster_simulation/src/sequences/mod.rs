@@ -4,6 +4,7 @@ mod addresses;
 mod catalog;
 mod clocks;
 mod declarations;
+mod events;
 mod excluded_bundles;
 mod recovery;
 mod renames;

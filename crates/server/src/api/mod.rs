@@ -8,6 +8,7 @@ pub(crate) mod cluster;
 pub(crate) mod commits;
 pub(crate) mod contents;
 pub(crate) mod divergences;
+pub(crate) mod events;
 mod json_object;
 pub(crate) mod openapi;
 pub(crate) mod refs;

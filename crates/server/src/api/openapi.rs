@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use serde_json::{Value, json};
 use utoipa::OpenApi;
 
-use super::{audit, cluster, commits, contents, divergences, refs, repositories, tokens};
+use super::{audit, cluster, commits, contents, divergences, events, refs, repositories, tokens};
 use crate::response::{ErrorResponse, JSON_TYPE, Response, build_ok_response};
 use crate::route::Route;
 
@@ -30,6 +30,8 @@ use crate::route::Route;
         refs::read_ref,
         refs::update_refs,
         refs::list_history,
+        events::read_repository_events,
+        events::read_cluster_events,
         contents::read_commit,
         contents::read_tree,
         contents::read_file,

@@ -110,6 +110,12 @@ impl<'a> Route<'a> {
         }
     }
 
+    /// Returns whether the request with `query` waits for a change.
+    pub fn is_long_poll(self, query: Option<&str>) -> bool {
+        super::find_parameter(query, "wait_seconds").is_some()
+            && matches!(self.get_spec().parameters, Parameters::Only(names) if names.contains(&"wait_seconds"))
+    }
+
     pub fn is_write(self) -> bool {
         self.get_spec().effect == Effect::Write
     }
@@ -136,6 +142,7 @@ impl<'a> AdminRoute<'a> {
             Self::ListUnclonableRefs(_) => (OpenedRepository, Query, Empty, &["audit"]),
             Self::RevokeToken => (System, Write, Buffered, &[]),
             Self::ListRevocations => (System, Query, Empty, &[]),
+            Self::ReadEvents => (Catalog(None), Query, Empty, &["cursor", "wait_seconds"]),
             Self::DescribeCluster => (CalledNode, Query, Empty, &[]),
             Self::DrainNode(_) => (System, Write, Empty, &[]),
             Self::ReplaceNode(_) => (System, Write, Empty, &[]),
@@ -163,6 +170,7 @@ impl RepositoryRoute<'_> {
             Self::PushDiscovery => (Query, Empty, Unchecked, PushDiscovery),
             Self::UploadPack => (Read, Buffered, Unchecked, UploadPack),
             Self::Describe => (Read, Empty, Only(&[]), Api),
+            Self::ReadEvents => (Read, Empty, Only(&["cursor", "wait_seconds"]), Api),
             Self::ListReplicas => (Read, Empty, Only(&[]), Api),
             Self::ListRefs => (Read, Empty, Only(&["prefix"]), Api),
             Self::ReadRef { .. } => (Read, Empty, Only(&["known_oid", "wait_seconds"]), Ref),

@@ -1,5 +1,6 @@
 //! Times each JSON route through every node, in one phase per route and input size.
 
+mod events;
 mod fixture;
 mod long_poll;
 mod reads;
@@ -25,7 +26,11 @@ use crate::worker::{Worker, WorkerGroup};
 #[derive(clap::Args, Debug)]
 pub struct ApiOptions {
     /// The parts of the scenario to run
-    #[arg(long, value_delimiter = ',', default_value = "reads,writes,repositories,long-poll,ref-counts")]
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "reads,writes,repositories,long-poll,events,ref-counts"
+    )]
     parts: Vec<Part>,
     /// Length of each phase
     #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
@@ -56,6 +61,7 @@ enum Part {
     Writes,
     Repositories,
     LongPoll,
+    Events,
     RefCounts,
 }
 
@@ -98,6 +104,7 @@ pub fn run_scenario(run: &Run, options: &ApiOptions) -> Result<()> {
             Part::Writes => scenario.measure_writes(),
             Part::Repositories => scenario.measure_repositories(),
             Part::LongPoll => scenario.measure_long_polls(),
+            Part::Events => scenario.measure_events(),
             Part::RefCounts => scenario.measure_ref_counts(),
         }
     });

@@ -2,6 +2,7 @@
 
 mod catalog;
 mod clients;
+mod events;
 mod faults;
 mod idempotency;
 mod refs;

@@ -236,6 +236,7 @@ impl Repositories {
             rename_count: 0,
             has_only_valid_objects: true,
             initial_transfer_state,
+            former_names: None,
         };
         let mut record = RootRecord {
             entry,
@@ -304,6 +305,8 @@ impl Repositories {
                     rename_nonce: Some(self.context.environment.generate_random()),
                     predecessor: free_name.last_deleted,
                     rename_count: resolution.entry.rename_count.wrapping_add(1),
+                    former_names: (self.context.has_version(refquorum_types::ClusterVersion::V7))
+                        .then(|| resolution.entry.build_former_names()),
                     ..resolution.entry.clone()
                 };
                 let record =

@@ -71,6 +71,7 @@ pub(super) fn build_substitute_record(repository: &RepositoryId, name: Repositor
         rename_count: 0,
         has_only_valid_objects: false,
         initial_transfer_state: None,
+        former_names: None,
     };
     RootRecord { entry, state: RepositoryState::Live, settings: MutableSettings::default(), receipt: None }
 }

@@ -27,7 +27,7 @@ use crate::{Credential, Repositories, Result};
 const SUBSTITUTE_OWNER: &str = "refquorum-recovered";
 
 /// Passes each stored or voted entry of a creation in `group` to `visit_entry`, with whether no vote may replace it.
-fn visit_creation_entries(
+pub(crate) fn visit_creation_entries(
     storage: &Storage,
     group: GroupId,
     mut visit_entry: impl FnMut(CatalogEntry, bool),
