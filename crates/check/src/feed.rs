@@ -11,6 +11,8 @@ pub struct Feed {
     pub repository: Option<String>,
     /// Taken after the first cursor was received.
     pub start: Time,
+    /// Taken before the consumer began to read the rest of the feed.
+    pub end: Time,
     pub events: Vec<Event>,
     /// Whether the repositories have had writes that the history lacks, whose events may repeat.
     pub follows_unrecorded_writes: bool,

@@ -60,6 +60,12 @@ impl Simulation {
         let (cursor, repository) = (consumer.cursor.clone(), consumer.feed.repository.clone());
         let read_events = async move |cluster: Arc<Cluster>| {
             let Some(name) = repository else {
+                // Like the route's check of its token, this read needs a majority, which a node of an earlier cluster lacks.
+                let name = RepositoryName::parse_str("simulation/absent").expect("the name is valid");
+                match cluster.repositories.find_repository(&name).await {
+                    Err(Error::RepositoryNotFound(_)) => {}
+                    result => _ = result?,
+                }
                 return cluster.events.read_cluster_events(cursor, timeout, None).await;
             };
             let name = RepositoryName::parse_str(&name).expect("the name is valid");
@@ -95,6 +101,7 @@ impl Simulation {
 
     /// Reads the rest of the feed, and records all of it.
     pub async fn finish_consumer(&self, mut consumer: Consumer) {
+        consumer.feed.end = self.recorder.borrow_mut().allocate_time();
         self.read_to_end(&mut consumer).await;
         self.statistics.borrow_mut().add_count("feed events", consumer.feed.events.len() as u64);
         self.statistics

@@ -98,6 +98,7 @@ pub fn check_feed(feed: &Feed, operations: &[&Operation], violations: &mut Vec<V
     for operation in operations {
         let is_covered = feed.error.is_none()
             && operation.start >= feed.start
+            && operation.end <= feed.end
             && feed.repository.as_ref().is_none_or(|repository| *repository == operation.repository);
         let may_be_purged = get_catalog_set(&operation.repository)
             .and_then(|set| purge_ends.get(set))

@@ -96,6 +96,7 @@ impl<'a> EventConsumer<'a> {
 
     /// Reads the rest of the feed, and records all of it.
     pub fn finish_feed(mut self) {
+        self.feed.end = self.workload.recorder.get_time();
         // The timeout applies to each page.
         let mut has_more = Some(true);
         while has_more == Some(true) && self.feed.error.is_none() {

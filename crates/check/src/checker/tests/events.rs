@@ -42,5 +42,9 @@ fn create_feed(ref_name: &str, oids: &str) -> Record {
         incarnation: String::new(),
         time: 50 * SECOND,
     };
-    Record::Feed(Feed { events: oids.split(' ').zip(1..).map(create_event).collect(), ..Feed::default() })
+    Record::Feed(Feed {
+        events: oids.split(' ').zip(1..).map(create_event).collect(),
+        end: 50 * SECOND,
+        ..Feed::default()
+    })
 }
