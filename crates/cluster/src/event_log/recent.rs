@@ -116,6 +116,17 @@ impl RecentEvents {
         (events, eviction_mark)
     }
 
+    /// Returns the events whose log records follow `indexed_position`.
+    pub fn list_unindexed_events(&self, scope: &Scope, indexed_position: LogPosition) -> Vec<Event> {
+        let mut events = Vec::new();
+        for shard in self.get_shards(scope).iter().map(Mutex::lock) {
+            let newest = shard.events.iter().rev().take_while(|(_, position)| *position > indexed_position);
+            events
+                .extend(newest.map(|(event, _)| event).filter(|event| scope.contains_event(event)).cloned());
+        }
+        events
+    }
+
     /// Returns once the node may have an event of `scope` after `after`.
     pub async fn wait_for_event(&self, scope: &Scope, after: Stamp) {
         let mut notifications = Vec::new();

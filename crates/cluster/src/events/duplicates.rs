@@ -1,16 +1,23 @@
 //! Reduces the events of five replicas to one per change. A failed request only leaves duplicates.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::HashMap;
-use futures_util::future::join_all;
-use refquorum_types::{ObjectId, QUORUM_SIZE};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use refquorum_types::{ObjectId, QUORUM_SIZE, SEAT_COUNT};
+use smallvec::SmallVec;
 
 use super::Events;
 use super::cursor::Positions;
 use super::feed::Feed;
 use super::source::{EventQuery, FindEvents, QueryResult};
 use crate::event_log::event::{Event, EventId, EventKind, Evidence};
+
+/// Replicas that keep up record a change within this time of each other.
+const USUAL_STAMP_DIFFERENCE: Duration = Duration::from_millis(10);
 
 /// One change that some source has after its position.
 pub(super) struct Candidate {
@@ -32,6 +39,13 @@ impl Candidate {
 
     fn is_merged(&self) -> bool {
         self.event.evidence < Evidence::AppliedTransaction
+    }
+
+    fn build_query(&self) -> EventQuery {
+        EventQuery {
+            id: self.event.id.clone(),
+            needs_previous_value: self.is_merged() && self.event.id.kind == EventKind::Ref,
+        }
     }
 
     /// Returns whether a merged version has the previous value of its ref, which any majority has recorded.
@@ -68,54 +82,67 @@ pub(super) fn collect_candidates<'a>(events: impl IntoIterator<Item = (&'a Event
     candidates
 }
 
+/// Marks the `candidates` that the caches show as delivered. Returns for each source the indexes of the others that it
+/// must be asked for.
+fn consult_caches(
+    feed: &Feed,
+    positions: &Positions,
+    candidates: &mut [Candidate],
+) -> BTreeMap<usize, Vec<usize>> {
+    let mut candidate_indexes = BTreeMap::<_, Vec<_>>::new();
+    for (index, candidate) in candidates.iter_mut().enumerate() {
+        let source_indexes = feed.topology.groups[&candidate.event.id.replica.group];
+        let max_position = source_indexes.iter().map(|index| positions.get_position(*index)).max();
+        let min_stamp = candidate
+            .event
+            .stamp
+            .min(max_position.unwrap_or_default())
+            .subtract_duration(USUAL_STAMP_DIFFERENCE);
+        let mut queried_indexes = SmallVec::<[usize; SEAT_COUNT]>::new();
+        for source_index in source_indexes {
+            let (cache, position) = (feed.caches[source_index].lock(), positions.get_position(source_index));
+            let stamp = cache.find_stamp(&candidate.event.id);
+            candidate.is_delivered |= stamp.is_some_and(|stamp| positions.has_delivered(source_index, stamp));
+            // Another node has answered the previous request, with a newer cache of this source.
+            let is_outdated = stamp.is_none() && !cache.has_reached(position) && position >= min_stamp;
+            if (is_outdated || candidate.is_uncached || candidate.is_merged())
+                && cache.failing_since.is_none()
+            {
+                queried_indexes.push(source_index);
+            }
+        }
+        for source_index in queried_indexes.into_iter().filter(|_| !candidate.is_delivered) {
+            candidate_indexes.entry(source_index).or_default().push(index);
+        }
+    }
+    candidate_indexes
+}
+
 impl Events {
     /// Returns the events of the `candidates` that no source has before its position, in their order.
     pub(super) async fn remove_duplicates(
         self: &Arc<Self>,
-        feed: &Feed,
+        feed: &Arc<Feed>,
         positions: &Positions,
         mut candidates: Vec<Candidate>,
     ) -> Vec<Event> {
-        let list_sources =
-            |candidate: &Candidate| feed.topology.groups.get(&candidate.event.repository.group);
-        candidates.retain(|candidate| {
-            let has_delivered = |&index: &usize| {
-                let stamp = feed.caches[index].lock().find_stamp(&candidate.event.id);
-                stamp.is_some_and(|stamp| positions.has_delivered(index, stamp))
-            };
-            !list_sources(candidate).into_iter().flatten().any(has_delivered)
-        });
-        let mut candidate_indexes = vec![Vec::new(); feed.caches.len()];
-        for (index, candidate) in candidates.iter().enumerate() {
-            let source_indexes =
-                list_sources(candidate).filter(|_| candidate.is_uncached || candidate.is_merged());
-            source_indexes
-                .into_iter()
-                .flatten()
-                .for_each(|source_index| candidate_indexes[*source_index].push(index));
+        let mut pending_indexes = consult_caches(feed, positions, &mut candidates);
+        let mut responses = FuturesUnordered::new();
+        for (&source_index, indexes) in &pending_indexes {
+            let queries = indexes.iter().map(|index| candidates[*index].build_query()).collect();
+            let request = FindEvents { seats: feed.build_expected_seats(source_index), queries };
+            let (events, feed) = (self.clone(), feed.clone());
+            // A task completes a request that is no longer needed, because a cancellation closes its connection.
+            let call = async move { (source_index, events.call_source(&feed, source_index, request).await) };
+            responses.push(self.context.spawn_task(call));
         }
-        let mut requests = Vec::new();
-        for (source_index, indexes) in candidate_indexes.into_iter().enumerate() {
-            if !indexes.is_empty() && feed.caches[source_index].lock().failing_since.is_none() {
-                let build_query = |&index: &usize| {
-                    let candidate: &Candidate = &candidates[index];
-                    let needs_previous_value =
-                        candidate.is_merged() && candidate.event.id.kind == EventKind::Ref;
-                    EventQuery { id: candidate.event.id.clone(), needs_previous_value }
-                };
-                let (seats, queries) =
-                    (feed.build_expected_seats(source_index), indexes.iter().map(build_query).collect());
-                let response = self.call_source(feed, source_index, FindEvents { seats, queries });
-                requests.push(async move { (source_index, indexes, response.await.unwrap_or_default()) });
-            }
-        }
-        for (source_index, indexes, results) in join_all(requests).await {
-            for (index, result) in indexes.into_iter().zip(results) {
-                let (candidate, Some(QueryResult { event, previous_value })) =
-                    (&mut candidates[index], result)
-                else {
-                    continue;
-                };
+        while pending_indexes.values().flatten().any(|index| !candidates[*index].is_delivered)
+            && let Some((source_index, results)) = responses.next().await
+        {
+            let indexes = pending_indexes.remove(&source_index).unwrap_or_default();
+            for (index, result) in indexes.into_iter().zip(results.unwrap_or_default()) {
+                let Some(QueryResult { event, previous_value }) = result else { continue };
+                let candidate = &mut candidates[index];
                 candidate.answer_count += 1;
                 candidate.previous_value = candidate.previous_value.max(previous_value);
                 if let Some(found) = event {

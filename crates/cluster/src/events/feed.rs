@@ -97,6 +97,10 @@ impl LogCache {
         })
     }
 
+    pub fn has_reached(&self, position: Stamp) -> bool {
+        self.end >= position
+    }
+
     pub fn find_stamp(&self, id: &EventId) -> Option<Stamp> {
         self.stamps.get(id).copied()
     }

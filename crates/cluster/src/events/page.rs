@@ -67,7 +67,7 @@ impl Events {
     /// of `cursor`.
     pub(super) async fn advance_cursor(
         self: &Arc<Self>,
-        feed: &Feed,
+        feed: &Arc<Feed>,
         cursor: &mut EventCursor,
     ) -> Result<Page> {
         let topology = &feed.topology;

@@ -89,18 +89,22 @@ impl Events {
         timeout: Duration,
     ) -> Result<EventPage> {
         // The local replica then has recorded or skipped every acknowledged update.
-        match cursor.is_none() || timeout.is_zero() {
-            true => repository.read_all_refs().await.map(drop)?,
-            false => repository.confirm_root().await?,
+        if cursor.is_none() || timeout.is_zero() || !self.context.has_version(ClusterVersion::V7) {
+            repository.read_all_refs().await?;
         }
         self.context.require_version(ClusterVersion::V7, "an event feed")?;
         let scope = Scope::Repository(repository.get_id().clone());
         let mut read = std::pin::pin!(self.read_page(&scope, cursor, timeout, None));
         loop {
+            // A cached name may belong to an earlier repository, which gets no further event.
+            let monitor_replica = async {
+                repository.confirm_root().await?;
+                repository.wait_for_isolation().await
+            };
             let result = tokio::select! {
                 biased;
                 result = &mut read => Some(result),
-                result = repository.wait_for_isolation() => result.map(|()| None)?,
+                result = monitor_replica => result.map(|()| None)?,
             };
             repository.read_refs([]).await?;
             if let Some(mut page) = result.transpose()? {
@@ -147,7 +151,7 @@ impl Events {
         let node =
             map.get_group(RepositoryId::SYSTEM.group)?.seats.iter().map(|seat| seat.node).find(is_candidate);
         // In a partial partition, the other node may reach fewer logs than this one.
-        node.filter(|node| *node != context.node_id && (context.peer_connectivity.is_uniform()))
+        node.filter(|node| *node != context.node_id && context.peer_connectivity.is_uniform())
     }
 
     async fn read_page(

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use refquorum_types::{NodeId, ObjectId};
 use serde::{Deserialize, Serialize};
 
@@ -170,13 +171,19 @@ impl Rpc for FindEvents {
         if queries.iter().any(|query| query.needs_previous_value) {
             context.storage.wait_until_indexed(context.storage.get_last_position()).await;
         }
+        let unindexed = context
+            .event_log
+            .recent
+            .list_unindexed_events(&seats.scope, context.storage.get_indexed_position());
+        let mut unindexed: HashMap<_, _> =
+            unindexed.into_iter().map(|event| (event.id.clone(), event)).collect();
         let run_query = move |EventQuery { id, needs_previous_value }| {
             if context.membership.get_voting_seats(&id.replica).is_none() {
                 return Ok(None);
             }
             let previous =
                 if needs_previous_value { read_previous_event(&context.storage, &id)? } else { None };
-            let event = read_event(&context.storage, &id)?;
+            let event = read_event(&context.storage, &id)?.or(unindexed.remove(&id));
             Ok(Some(QueryResult {
                 event: event.map(|Event { stamp, evidence, subject, .. }| FoundEvent {
                     stamp,

@@ -8,6 +8,7 @@ use http_body_util::BodyExt;
 use refquorum_transport::body::create_full_body;
 use refquorum_transport::{Body, BoxFuture, RequestError};
 use refquorum_types::NodeId;
+use refquorum_types::encoding::encode_value;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -58,18 +59,24 @@ impl Endpoint {
         request: Request<Body>,
     ) -> Result<Response<Body>, RequestError> {
         let (head, body) = request.into_parts();
-        let is_blocked = (self.network.blocked_requests.lock().iter())
-            .any(|(blocked, path)| [self.node, node].contains(blocked) && head.uri.path() == *path);
+        let body = body.collect().await.map(|body| body.to_bytes());
+        let names_repository =
+            self.network.blocked_repository.lock().as_ref().map(encode_value).is_none_or(|id| {
+                body.as_ref().is_ok_and(|body| body.windows(id.len()).any(|bytes| *bytes == *id))
+            });
+        let is_blocked = names_repository
+            && (self.network.blocked_requests.lock().iter())
+                .any(|(blocked, path)| [self.node, node].contains(blocked) && head.uri.path() == *path);
         let listener = self.network.find_listener(node).filter(|_| !is_blocked);
         let listener = listener.filter(|listener| !self.is_silent(node) && self.has_address_of(listener));
-        let (Some(listener), Ok(body)) = (listener, body.collect().await) else {
+        let (Some(listener), Ok(body)) = (listener, body) else {
             sleep(Duration::from_millis(1)).await;
             return Err(RequestError::NotSent { node, reason: "cannot connect".into() });
         };
         tracing::trace!(%node, path = %head.uri, "sending a request");
         let (caller, receiver) = (self.build_route(&listener).sender, listener.clone());
         let respond = async move {
-            let request = Request::from_parts(head, create_full_body(body.to_bytes()));
+            let request = Request::from_parts(head, create_full_body(body));
             let (head, body) = receiver.get_handler().handle_request(caller, request).await.into_parts();
             Some(Response::from_parts(head, create_full_body(body.collect().await.ok()?.to_bytes())))
         };

@@ -86,6 +86,11 @@ fn source_that_reboots_during_the_recovery_keeps_its_data() {
 #[test]
 fn source_whose_own_merge_fails_once_remains_an_input_of_the_recovery() {
     run_sequence(&[], 1, async |simulation| {
+        // A catalog entry has rows too, and a copy cannot skip it.
+        let id = run_command(simulation.get_machine("east-1"), async |cluster| {
+            cluster.repositories.find_repository(&RepositoryName::parse_str(REPOSITORY).unwrap()).await
+        });
+        *simulation.network.blocked_repository.lock() = Some(id.await.unwrap());
         let oid = simulation.leave_last_push_on_east_1().await?;
         simulation.start_nodes(&["east-1"]);
         sleep(REACTION_TIME).await;
