@@ -200,6 +200,29 @@ fn rejects_invalid_parameters_and_foreign_tokens() {
 }
 
 #[test]
+fn service_token_sees_only_the_names_of_its_owners() {
+    let cluster = TestCluster::get_shared();
+    let issue_token = |operation| {
+        let request = json!({"owners": ["events-own"], "operations": [operation], "ttl_seconds": 3600});
+        let response = cluster.call_api(EAST_1, "POST", "tokens/service", &request).expect_json(201);
+        response["token"].as_str().unwrap().to_owned()
+    };
+    let [reader_token, creator_token] = ["read", "create"].map(issue_token);
+    let mut consumer = Consumer::new(&cluster, &reader_token, "events");
+    Consumer { token: &creator_token, ..consumer.clone() }.send_request(EAST_1, 0).expect_status(403);
+    let [first, own, last] =
+        ["events-other/first", "events-own/name", "events-other/last"].map(|name| cluster.open_remote(name));
+    first.call_api(EAST_1, "PUT", "", &Value::Null).expect_status(201);
+    let oid = create_main(&first);
+    first.call_api(EAST_1, "POST", "/rename", &json!({"name": own.name})).expect_status(200);
+    own.update_refs(EAST_1, &[(TOPIC, None, Some(&oid))]).expect_status(200);
+    own.call_api(EAST_1, "POST", "/rename", &json!({"name": last.name})).expect_status(200);
+    let expected = ["repository_renamed", "ref", "repository_deleted"].map(|kind| json!([kind, own.name]));
+    consumer.wait_for_rows(WEST_2, &["type", "repository"], &expected);
+    consumer.events.iter().for_each(|event| assert!(!event.to_string().contains("events-other"), "{event}"));
+}
+
+#[test]
 fn long_poll_reveals_no_event_after_the_revocation_of_its_token() {
     // Only this test causes events in the cluster's feed.
     let cluster = TestCluster::start_private(&["--set", "group_count=4"]);

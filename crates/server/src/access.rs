@@ -17,6 +17,7 @@ pub(crate) fn check_admin_route(claims: &Claims, route: Route<'_>) -> Result<()>
         Route::Admin(IssueToken | RevokeToken) => {
             return claims.check_operation(Operation::IssueTokens, None);
         }
+        Route::Admin(ReadEvents) => return claims.check_operation(Operation::Read, None),
         Route::Admin(ListAllRepositories) => (Operation::Read, ALL_OWNERS),
         Route::Admin(ListRepositories { owner }) => (Operation::Read, owner),
         Route::Admin(CreateRepository(name)) => (Operation::Create, name),

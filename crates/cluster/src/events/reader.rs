@@ -70,8 +70,7 @@ impl Rpc for ReadClusterPage {
 
 /// Returns `event` as a reader of `owners` sees it. A rename to another owner appears as a deletion.
 fn restrict_event(mut event: Event, owners: &[String]) -> Option<Event> {
-    let is_readable =
-        |name: &RepositoryName| owners.iter().any(|owner| name.as_str().split('/').next() == Some(owner));
+    let is_readable = |name: &RepositoryName| owners.iter().any(|owner| owner == name.get_owner());
     event.previous_name = event.previous_name.filter(is_readable);
     if !event.repository_name.as_ref().is_some_and(is_readable) {
         (event.id.kind, event.repository_name) = (EventKind::Deleted, Some(event.previous_name.take()?));

@@ -99,9 +99,11 @@ fn build_page_response(call: &Call<'_>, page: &EventPage) -> Result<Response> {
     (status = 410, description = "The cursor has expired"),
 ))]
 pub(crate) async fn read_cluster_events(call: &Call<'_>) -> Result<Response> {
-    let events = &call.server.cluster.events;
-    let page =
-        wait_for_page(call, |cursor, timeout| events.read_cluster_events(cursor, timeout, None)).await?;
+    let (events, owners) = (&call.server.cluster.events, call.claims.get_owners());
+    let page = wait_for_page(call, |cursor, timeout| {
+        events.read_cluster_events(cursor, timeout, owners.map(Vec::from))
+    })
+    .await?;
     // The token may have been revoked during the wait.
     call.confirm_token(None).await?;
     build_page_response(call, &page)

@@ -40,7 +40,9 @@ pub(crate) fn start_audit_record(
     head: &Parts,
     request_id: RequestId,
 ) -> Option<Arc<AuditRecord>> {
-    (matches!(route, Route::Admin(_)) || route.is_write()).then(|| {
+    (matches!(route, Route::Admin(route) if route != crate::route::AdminRoute::ReadEvents)
+        || route.is_write())
+    .then(|| {
         Arc::new(AuditRecord {
             server: server.clone(),
             entry: Mutex::new(AuditEntry::new(route, head, request_id)),

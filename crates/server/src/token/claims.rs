@@ -114,6 +114,15 @@ impl Claims {
         }
     }
 
+    /// Returns the owners all of whose repositories the token covers, or `None` for all owners.
+    pub fn get_owners(&self) -> Option<&[String]> {
+        match &self.grant {
+            Grant::Admin => None,
+            Grant::Service(scope) => scope.get_owners(),
+            Grant::Repository { .. } => Some(&[]),
+        }
+    }
+
     pub fn get_kind(&self) -> &'static str {
         match self.grant {
             Grant::Admin => "admin",

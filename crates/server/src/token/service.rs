@@ -60,6 +60,11 @@ impl ServiceScope {
         Err(Error::from_invalid(message))
     }
 
+    /// Returns `None` if the scope has all owners.
+    pub fn get_owners(&self) -> Option<&[String]> {
+        (!self.owners.iter().any(|owner| owner == ALL_OWNERS)).then_some(&self.owners)
+    }
+
     pub fn has_operation(&self, operation: Operation) -> bool {
         self.operations.contains(&operation)
     }
