@@ -258,6 +258,7 @@ fn reports_an_expired_cursor_also_after_every_disk_is_replaced() {
     let remote = cluster.create_remote();
     let consumers = [Consumer::for_cluster(&cluster), Consumer::for_remote(&remote)];
     create_main(&remote);
+    remote.wait_until_converged(EAST_1);
     let has_expired = |consumer: &Consumer<'_>, node_name| {
         let response = consumer.send_request(node_name, 0);
         assert!(!response.text.contains(r#""events":[]"#), "{}", response.text);

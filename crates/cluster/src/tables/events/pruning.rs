@@ -98,3 +98,36 @@ pub(crate) fn erase_purged_events(context: &NodeContext, repository: &Repository
     context.event_log.invalidate_caches(repository);
     storage.block_until_indexed(storage.get_last_position())
 }
+
+#[cfg(test)]
+mod tests {
+    use refquorum_types::RefName;
+
+    use super::*;
+    use crate::encoding::decode_value;
+    use crate::tables::keys::{EVENT_PREFIX, EVENT_STAMP_PREFIX};
+    use crate::test_node::{TestNode, push_blob_to_ref};
+    use crate::{Credential, PurgeScope};
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn purge_leaves_only_the_row_of_the_deletion() {
+        let nodes = TestNode::start_cluster().await;
+        let repository = TestNode::create_repository(&nodes).await.swap_remove(0);
+        push_blob_to_ref(&repository, RefName::from_trusted("refs/tags/secret"), 10).await.unwrap();
+        let (cluster, name, id) = (&nodes[0].cluster, &repository.entry.name, repository.get_id());
+        let list_kinds = async || {
+            let (storage, mut kinds) = (&cluster.context.storage, Vec::new());
+            storage.wait_until_indexed(storage.get_last_position()).await;
+            for replica in [&build_creation_replica(id, name.clone()), id] {
+                let [rows, index] = [EVENT_PREFIX, EVENT_STAMP_PREFIX]
+                    .map(|prefix| storage.scan_state(replica, prefix, None, usize::MAX).unwrap());
+                assert_eq!(rows.len(), index.len());
+                kinds.extend(rows.iter().map(|(_, value)| decode_value::<Event>(value).unwrap().id.kind));
+            }
+            kinds
+        };
+        assert_eq!(list_kinds().await, [EventKind::Created, EventKind::Ref]);
+        cluster.repositories.purge_repositories(Credential::for_node(), name, PurgeScope::All).await.unwrap();
+        assert_eq!(list_kinds().await, [EventKind::Deleted]);
+    }
+}
