@@ -47,7 +47,8 @@ Nothing was measured on more than five nodes, or with a day of retained events.
 ## Wrong guesses
 
 - **The reader's caches suffice for a consumer that keeps up.** One that changes nodes brings a position that the next node's cache has not
-  reached. In `refquorum check`, 40 and 43% of such consumers' events were repetitions. That node now asks the source.
+  reached. In `refquorum check`, 40 and 43% of such consumers' events were repetitions. That node now asks the source, which leaves 6 and 10% under
+  continuous faults. A consumer that resumed its first cursor after the same 24 faults got none among 23,927 events.
 - **An idle log needs no read.** Its position is the lowest one, from which a new occupancy is read, so it would have expired a cursor that was
   in use. It is read every 5 s. This was found by reading.
 

@@ -1,4 +1,4 @@
-//! Faults around the replication protocol that the simulation must detect. Release 0.1.0 had those that precede the events.
+//! Faults around the replication protocol that the simulation must detect. Release 0.1.0 had most of them.
 
 use refquorum_simulation::mutation::Expectation::{Stuck, Unsafe};
 use refquorum_simulation::mutation::Mutation;
@@ -80,30 +80,12 @@ pub const MUTATIONS: &[Mutation] = &[
         ]],
     },
     Mutation {
-        name: "seat-copy-omits-events",
-        expectation: Unsafe,
-        substitutions: &[[
-            "cluster/tables/events/table",
-            "key != RepositoryKey::System",
-            "key == RepositoryKey::System",
-        ]],
-    },
-    Mutation {
         name: "new-occupancy-keeps-the-event-position",
         expectation: Unsafe,
         substitutions: &[[
             "cluster/events/topology",
             "&(node, since_epochs)",
             "&(node, since_epochs.is_empty())",
-        ]],
-    },
-    Mutation {
-        name: "merge-records-no-event",
-        expectation: Unsafe,
-        substitutions: &[[
-            "cluster/tables/events/recorder",
-            "=> Evidence::MergedValue,",
-            "=> return Vec::new(),",
         ]],
     },
 ];

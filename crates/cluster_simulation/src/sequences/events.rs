@@ -47,6 +47,32 @@ fn delivers_the_values_that_two_of_three_remaining_replicas_have_skipped() {
 }
 
 #[test]
+fn delivers_a_value_that_its_only_remaining_holder_has_merged() {
+    run_sequence(&[], 1, async |simulation| {
+        let consumers = simulation.create_consumers().await;
+        simulation.apply_to_machines(&["east-1", "far-1"], Machine::kill_process);
+        simulation.set_loss_filter(|_, receiver, message| {
+            receiver == "east-2"
+                && matches!(
+                    message,
+                    Message::Accepted { .. } | Message::Commit { .. } | Message::BarrierReply(_)
+                )
+        });
+        simulation.push_commit("west-1", REPOSITORY, false).await?;
+        simulation.get_machine("east-2").kill_process();
+        simulation.clear_loss_filter();
+        simulation.start_nodes(&["east-1"]);
+        sleep(REACTION_TIME).await;
+        simulation.push_commit("west-1", REPOSITORY, false).await?;
+        simulation.settle_cluster().await?;
+        sleep(REACTION_TIME).await;
+        simulation.erase_machines(&["west-1", "west-2"]);
+        simulation.finish_all(consumers).await;
+        Ok(())
+    });
+}
+
+#[test]
 fn delivers_an_update_of_which_only_votes_are_left() {
     run_sequence(&[], 1, async |simulation| {
         let [consumer, _] = simulation.create_consumers().await;
