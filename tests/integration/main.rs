@@ -73,6 +73,7 @@ mod seat_copies;
 mod service_tokens;
 mod slow_peers;
 mod smart_http;
+mod snapshot_clones;
 mod stored_formats;
 mod system_faults;
 mod token_clocks;
