@@ -22,7 +22,10 @@ pub(crate) fn open_storage(options: StorageOptions, now: SystemTime) -> Result<A
         result => return Ok(result?),
     };
     let unix_time = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
-    let directory = options.data_directory.join(format!("{QUARANTINE_PREFIX}{unix_time}"));
+    // A clock that has stopped or gone back can repeat the time of an earlier directory.
+    let mut paths =
+        (unix_time..).map(|number| options.data_directory.join(format!("{QUARANTINE_PREFIX}{number}")));
+    let directory = paths.find(|path| !path.exists()).expect("the range is unbounded");
     tracing::error!(
         %detail,
         quarantine_directory = %directory.display(),
@@ -60,5 +63,22 @@ pub(crate) fn build_storage_options(config: &NodeConfig) -> StorageOptions {
             max_deltified_size: refquorum_git::compute_max_deltified_size(config.limits.memory_budget),
         },
         ..StorageOptions::new(&config.data_directory)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quarantines_two_corruptions_at_the_same_time_of_day() {
+        let directory = tempfile::tempdir().unwrap();
+        for expected_count in 0..=2 {
+            open_storage(StorageOptions::new(directory.path()), SystemTime::UNIX_EPOCH)
+                .unwrap()
+                .close_storage();
+            assert_eq!(list_quarantine_directories(directory.path()).unwrap().len(), expected_count);
+            fs::remove_dir_all(directory.path().join("log")).unwrap();
+        }
     }
 }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use foldhash::HashSet;
-use refquorum_git::{CommitGraph, Error as GitError, ObjectReader, ShortagePolicy};
+use refquorum_git::{
+    CommitGraph, Error as GitError, IndexedPack, IndexedPackOverlay, ObjectReader, ShortagePolicy,
+};
 use refquorum_types::ObjectId;
 
 use super::Update;
@@ -24,7 +26,7 @@ pub(super) struct BranchMove {
 }
 
 /// Returns true if a few small commits prove that all `moves` are fast-forwards. False proves nothing.
-pub(super) fn are_short_fast_forwards(reader: ObjectReader<'_>, moves: &[BranchMove]) -> bool {
+fn are_short_fast_forwards(reader: ObjectReader<'_>, moves: &[BranchMove]) -> bool {
     let (mut graph, mut remaining_count) = (CommitGraph::new(reader), MAX_INLINE_COMMIT_COUNT);
     let mut search_ancestors = |branch_move: &BranchMove| {
         let (mut oids, mut index) = (vec![branch_move.new_oid], 0);
@@ -66,6 +68,16 @@ impl Update<'_> {
 }
 
 impl Repository {
+    /// Like [`are_short_fast_forwards`], for new values that are pinned or in the unstored `pack`.
+    pub(super) fn proves_fast_forwards(&self, moves: &[BranchMove], pack: Option<&IndexedPack>) -> bool {
+        match pack {
+            _ if moves.is_empty() => true,
+            Some(pack) => IndexedPackOverlay::new(self.get_reader(), pack)
+                .is_ok_and(|overlay| are_short_fast_forwards(overlay.get_reader(), moves)),
+            None => are_short_fast_forwards(self.get_reader(), moves),
+        }
+    }
+
     /// Returns the command index of each of `moves`, and whether it is a fast-forward.
     async fn classify_moves(&self, moves: Vec<BranchMove>) -> Result<Vec<(usize, bool)>> {
         let (repository, context) = (self.clone(), &self.repositories.context);
