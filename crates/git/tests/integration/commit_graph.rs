@@ -140,7 +140,7 @@ fn reads_only_commits_near_the_merge_base_with_any_time_of_a_branch() {
     for time in [1, 2995, 1 << 40] {
         let first = insert_commit(&repository, &[main[1990]], time, "first");
         let second = insert_commit(&repository, &[first], time, "second");
-        repository.cache.remove_repository(CacheKey(1));
+        repository.cache.remove_repository(CacheKey(1)).unwrap();
         let mut graph = CommitGraph::new(repository.get_reader());
         assert!(graph.is_ancestor(&main[1990], &second).unwrap());
         assert!(!graph.is_ancestor(&main[1999], &second).unwrap());
@@ -174,7 +174,7 @@ fn walks_from_the_commits_of_a_pack_that_is_not_stored() {
     let main = insert_linear_history(&client, 10);
     server.store_pack(client.generate_pack(&[main[4]], &[])).unwrap();
     let pack = server.validate_pack(client.generate_pack(&[main[9]], &[main[4]])).unwrap();
-    server.cache.remove_repository(CacheKey(1));
+    server.cache.remove_repository(CacheKey(1)).unwrap();
     let result = CommitGraph::new(server.get_reader()).is_ancestor(&main[2], &main[9]);
     assert!(matches!(result, Err(Error::MissingObject { .. })), "{result:?}");
     let overlay = IndexedPackOverlay::new(server.get_reader(), &pack).unwrap();
