@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
-use std::process::Stdio;
+use std::path::Path;
+use std::process::{Command, Stdio};
 use std::thread;
 
 use serde_json::{Value, json};
 
 use crate::harness::*;
+use crate::recovery::{post_recovery, start_nodes};
 
 const TOPIC: &str = "refs/heads/topic";
 
@@ -80,6 +82,12 @@ fn format_row(event: &Value, names: &[&str]) -> String {
 
 fn create_main(remote: &Remote<'_>) -> String {
     remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "content"))
+}
+
+fn purge_repository(remote: &Remote<'_>) {
+    wait_until("the purge is complete", || {
+        remote.call_api(EAST_1, "DELETE", "?purge=true", &Value::Null).status == 204
+    });
 }
 
 #[test]
@@ -165,6 +173,31 @@ fn reports_the_changes_of_a_repository_until_a_purge_erases_them() {
 }
 
 #[test]
+fn recovery_copies_no_event_of_a_purged_repository_from_a_backup() {
+    let cluster = TestCluster::start_private(&["--set", "group_count=1"]);
+    let (mut consumer, remote) = (Consumer::for_cluster(&cluster), cluster.create_remote());
+    create_main(&remote);
+    remote.wait_until_converged(EAST_1);
+    let (backup_directory, data_directory) = (create_directory(), &cluster.get_node(WEST_1).data_directory);
+    let copy_directory = |source: &Path, destination: &Path| {
+        expect_success(Command::new("cp").arg("-aT").args([source, destination]));
+    };
+    cluster.kill_nodes(&[WEST_1]);
+    copy_directory(data_directory, backup_directory.path());
+    cluster.restart_nodes(&[WEST_1]);
+    purge_repository(&remote);
+
+    cluster.erase_nodes(&[EAST_1, WEST_1, WEST_2]);
+    copy_directory(backup_directory.path(), data_directory);
+    start_nodes(&cluster, &[EAST_1, WEST_1, WEST_2], EAST_2);
+    post_recovery(&cluster, EAST_2, &json!({"accept_data_loss": true})).expect_status(200);
+    cluster.wait_until_settled(EAST_2);
+    wait_until("a page is empty", || consumer.read_page(EAST_2, 0) == Some(0));
+    let types: BTreeSet<_> = consumer.events.iter().map(|event| event["type"].as_str().unwrap()).collect();
+    assert_eq!(types, ["repository_deleted"].into());
+}
+
+#[test]
 fn divides_a_large_transaction_into_pages_that_any_node_continues() {
     let cluster = TestCluster::get_shared();
     let remote = cluster.create_remote();
@@ -201,7 +234,7 @@ fn rejects_invalid_parameters_and_foreign_tokens() {
 
 #[test]
 fn service_token_sees_only_the_names_of_its_owners() {
-    let cluster = TestCluster::get_shared();
+    let cluster = TestCluster::start_private(&["--set", "group_count=4"]);
     let issue_token = |operation| {
         let request = json!({"owners": ["events-own"], "operations": [operation], "ttl_seconds": 3600});
         let response = cluster.call_api(EAST_1, "POST", "tokens/service", &request).expect_json(201);
@@ -209,6 +242,7 @@ fn service_token_sees_only_the_names_of_its_owners() {
     };
     let [reader_token, creator_token] = ["read", "create"].map(issue_token);
     let mut consumer = Consumer::new(&cluster, &reader_token, "events");
+    let (late_consumer, late_admin) = (consumer.clone(), Consumer::for_cluster(&cluster));
     Consumer { token: &creator_token, ..consumer.clone() }.send_request(EAST_1, 0).expect_status(403);
     let [first, own, last] =
         ["events-other/first", "events-own/name", "events-other/last"].map(|name| cluster.open_remote(name));
@@ -220,6 +254,16 @@ fn service_token_sees_only_the_names_of_its_owners() {
     let expected = ["repository_renamed", "ref", "repository_deleted"].map(|kind| json!([kind, own.name]));
     consumer.wait_for_rows(WEST_2, &["type", "repository"], &expected);
     consumer.events.iter().for_each(|event| assert!(!event.to_string().contains("events-other"), "{event}"));
+
+    purge_repository(&last);
+    for (mut consumer, name) in [(late_consumer, &own.name), (late_admin, &last.name)] {
+        let (names, expected) = (["type", "repository"], [json!(["repository_deleted", name])]);
+        consumer.wait_for_rows(WEST_2, &names, &expected);
+        consumer
+            .events
+            .iter()
+            .for_each(|event| assert_eq!(format_row(event, &names), expected[0].to_string()));
+    }
 }
 
 #[test]

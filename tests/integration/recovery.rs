@@ -17,7 +17,7 @@ pub fn start_nodes(cluster: &TestCluster, node_names: &[&str], observer_name: &s
 }
 
 /// Repeats the request while the nodes have different maps.
-fn post_recovery(cluster: &TestCluster, node_name: &str, request: &Value) -> Response {
+pub fn post_recovery(cluster: &TestCluster, node_name: &str, request: &Value) -> Response {
     let mut response = None;
     wait_until("the recovery is not refused", || {
         !response.insert(cluster.call_api(node_name, "POST", "cluster/recover", request)).is_refused()

@@ -63,8 +63,8 @@ pub struct Event {
     pub(crate) id: EventId,
     /// The Git repository.
     pub(crate) repository: RepositoryId,
-    /// The name after the change. `None` stands for the name of the creation, which a replica does not know. An event
-    /// of a page always has a name.
+    /// The name after the change. `None` stands for the name of the creation, which a replica does not know, or for
+    /// the purged name of a rename. An event of a page always has a name.
     pub repository_name: Option<RepositoryName>,
     /// The name before a rename.
     pub previous_name: Option<RepositoryName>,
@@ -99,6 +99,18 @@ impl Event {
     /// Identifies the repository until its next recovery, across renames and undeletions.
     pub fn compute_incarnation(&self) -> u128 {
         xxh3_128(&encode_value(&(&self.repository, self.id.generation)))
+    }
+
+    /// Returns what a purge leaves of the event. A rename to another owner is a deletion for the readers of the previous
+    /// owner, so it loses only its new name.
+    pub(crate) fn redact_for_purge(self) -> Option<Self> {
+        let [owner, previous_owner] = [&self.repository_name, &self.previous_name]
+            .map(|name| name.as_ref().map(RepositoryName::get_owner));
+        match self.id.kind {
+            EventKind::Deleted => Some(self),
+            EventKind::Renamed if owner != previous_owner => Some(Self { repository_name: None, ..self }),
+            _ => None,
+        }
     }
 
     pub(crate) fn estimate_size(&self) -> usize {

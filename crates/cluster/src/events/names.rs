@@ -33,7 +33,7 @@ impl Events {
     /// Fails while the node lacks the catalog entry of an event, which anti-entropy then copies. Blocks.
     pub(super) fn name_events(&self, events: Vec<Event>) -> io::Result<Vec<Event>> {
         let (storage, mut roots, mut named_events) = (&self.context.storage, BTreeMap::new(), Vec::new());
-        for mut event in events {
+        for event in events {
             let (is_purged, root) = match roots.entry(event.repository.clone()) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
@@ -41,16 +41,16 @@ impl Events {
                     entry.insert((is_purged(storage, &event.repository, &root)?, root))
                 }
             };
+            let event = if *is_purged { event.redact_for_purge() } else { Some(event) };
+            let Some(mut event) = event else { continue };
             match (event.id.kind, &event.repository_name) {
-                (EventKind::Deleted, _) => {}
-                _ if *is_purged => continue,
                 (EventKind::Created, Some(name)) => {
                     self.creation_names.0.insert(event.repository.clone(), name.clone())
                 }
-                (_, Some(_)) => {}
+                (EventKind::Renamed, _) | (_, Some(_)) => {}
                 (_, None) => event.repository_name = self.find_creation_name(&event.repository, root)?,
             }
-            if event.repository_name.is_some() {
+            if event.repository_name.is_some() || event.id.kind == EventKind::Renamed {
                 named_events.push(event);
             } else if event.id.generation == self.context.membership.get_generation(event.repository.group) {
                 // Only a recovery can lose the entry.

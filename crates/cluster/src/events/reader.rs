@@ -178,6 +178,9 @@ impl Events {
             if let Some(owners) = owners {
                 page.events =
                     page.events.into_iter().filter_map(|event| restrict_event(event, owners)).collect();
+            } else if *scope == Scope::Cluster {
+                // Omits the renames of purged repositories.
+                page.events.retain(|event| event.repository_name.is_some());
             }
             let now = Instant::now();
             if !page.events.is_empty() || (page.has_more && now >= deadline + MAX_EXTRA_SCAN_TIME) {

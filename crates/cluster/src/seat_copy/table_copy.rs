@@ -188,6 +188,7 @@ impl MembershipDriver {
             let mut new_rows = Vec::new();
             for row in rows {
                 let table = find_table(&row.0)?;
+                let Some(row) = table.redact_copied_row(&storage, row)? else { continue };
                 let local = storage.get_state(&repository, &row.0)?.map(|value| (row.0.clone(), value));
                 let local_summary = local.as_ref().map(|local| table.summarize_row(local)).transpose()?;
                 let (summary, local_time) =

@@ -13,6 +13,8 @@ pub(crate) const RECEIPT_INDEX_PREFIX: &[u8] = b"ki";
 pub(crate) const EVENT_PREFIX: &[u8] = b"ve";
 /// Followed by the stamp and the key of an event.
 pub(crate) const EVENT_STAMP_PREFIX: &[u8] = b"vs";
+/// Present once the replica has erased the events of its purged repository.
+pub(crate) const PURGED_EVENTS_KEY: &[u8] = b"vp";
 pub(crate) const REGISTER_AGE_PREFIX: &[u8] = b"a";
 /// Followed by a name. The value is that name with the version of the other side of a divergence.
 pub(crate) const UNATTRIBUTED_WRITE_PREFIX: &[u8] = b"unattributed/";
@@ -38,6 +40,7 @@ mod tests {
             RECEIPT_INDEX_PREFIX,
             EVENT_PREFIX,
             EVENT_STAMP_PREFIX,
+            PURGED_EVENTS_KEY,
             REGISTER_AGE_PREFIX,
             UNATTRIBUTED_WRITE_PREFIX,
             COLLECTED_COUNT_KEY,

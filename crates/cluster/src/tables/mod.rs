@@ -104,6 +104,11 @@ pub(crate) trait DerivedTable: Sync {
         range.scan_rows(storage, budget, |_| Ok(None))
     }
 
+    /// Returns the part of a source's `row` that this node may store. Blocks.
+    fn redact_copied_row(&self, _storage: &Storage, row: Row) -> io::Result<Option<Row>> {
+        Ok(Some(row))
+    }
+
     /// Returns whether a seat copy stores `copied`, given the `local` row with the same key.
     fn prefers_copied_row(
         &self,

@@ -5,24 +5,25 @@ use std::ops::{ControlFlow, RangeInclusive};
 use std::time::Duration;
 
 use refquorum_storage::{StateBatch, Storage};
-use refquorum_types::RepositoryId;
+use refquorum_types::{ClusterVersion, RepositoryId};
 
-use super::rows::{StampEntry, build_key, scan_stamp_index, visit_buckets};
+use super::rows::{StampEntry, build_key, put_event, scan_stamp_index, visit_buckets};
 use crate::NodeContext;
 use crate::event_log::clock::Stamp;
-use crate::event_log::event::{Event, EventKind, build_creation_replica};
+use crate::event_log::event::{Event, build_creation_replica};
 use crate::tables::erasure_counts::read_collected_count;
+use crate::tables::keys::PURGED_EVENTS_KEY;
 use crate::tables::registers::catalog::{Root, read_stored_root};
 use crate::tables::registers::horizon::Horizon;
 
 const PAGE_LENGTH: usize = 1024;
 
-/// Deletes the events of `replica` in `stamps` for which `predicate` holds. Blocks.
-fn delete_events(
+/// Replaces each event of `replica` in `stamps` by the result of `rewrite_event`. `None` deletes it. Blocks.
+fn rewrite_events(
     storage: &Storage,
     replica: &RepositoryId,
     stamps: RangeInclusive<Stamp>,
-    predicate: impl Fn(&Event) -> bool,
+    rewrite_event: impl Fn(Event) -> Option<Event>,
 ) -> io::Result<()> {
     let mut start_after = None;
     loop {
@@ -30,7 +31,11 @@ fn delete_events(
             (scan_stamp_index(storage, replica, &stamps, start_after, PAGE_LENGTH)?, StateBatch::new());
         start_after = entries.get(PAGE_LENGTH - 1).map(|last| last.key.clone());
         for StampEntry { key, stamp, event } in entries {
-            if event.as_ref().is_none_or(&predicate) {
+            if let Some(new_event) = event.clone().and_then(&rewrite_event) {
+                if event.as_ref() != Some(&new_event) {
+                    put_event(&mut batch, &new_event);
+                }
+            } else {
                 batch.delete_key(&key);
                 let event = event.filter(|event| event.stamp <= stamp);
                 event.iter().for_each(|event| batch.delete_key(&build_key(&event.id)));
@@ -62,7 +67,7 @@ pub(crate) fn prune_expired_events(
         }
         context.event_log.raise_pruned_stamp(*entry.stamps.end());
         (start, entry_count) = (*entry.stamps.start(), entry_count + 1);
-        delete_events(storage, &entry.replica, entry.stamps, |_| true)?;
+        rewrite_events(storage, &entry.replica, entry.stamps, |_| None)?;
         let position = storage.put_metadata(&entry.key, None);
         if entry_count.is_multiple_of(PAGE_LENGTH) {
             storage.block_until_indexed(position)?;
@@ -78,22 +83,32 @@ pub(crate) fn prune_expired_events(
 pub(crate) fn is_purged(storage: &Storage, repository: &RepositoryId, root: &Root) -> io::Result<bool> {
     Ok(matches!(root, Root::Deleted)
         || (root.is_permanently_deleted()
-            && Horizon::read_stored(storage, repository)?.erasure_count
-                > read_collected_count(storage, repository)?))
+            && (Horizon::read_stored(storage, repository)?.erasure_count
+                > read_collected_count(storage, repository)?
+                || has_purged_events(storage, repository)?)))
 }
 
-/// Deletes all events of `repository` other than its deletions, if it is permanently deleted. Blocks.
+/// Returns whether [`erase_purged_events`] has begun for `repository`.
+pub(super) fn has_purged_events(storage: &Storage, repository: &RepositoryId) -> io::Result<bool> {
+    Ok(storage.get_state(repository, PURGED_EVENTS_KEY)?.is_some())
+}
+
+/// Applies [`Event::redact_for_purge`] to the events of `repository`, if it is permanently deleted. Blocks.
 pub(crate) fn erase_purged_events(context: &NodeContext, repository: &RepositoryId) -> io::Result<()> {
     let storage = &context.storage;
     storage.block_until_indexed(storage.get_last_position())?;
     let root = read_stored_root(storage, repository)?;
-    if !root.is_permanently_deleted() {
+    if !root.is_permanently_deleted() || !context.has_version(ClusterVersion::V7) {
         return Ok(());
     }
+    let mut batch = StateBatch::new();
+    batch.put_key(PURGED_EVENTS_KEY, &[]);
+    storage.append_batch(repository, batch);
     let name = root.get_record().map(|record| record.entry.get_creation_name().clone());
-    let is_purged = |event: &Event| event.repository == *repository && event.id.kind != EventKind::Deleted;
+    let redact_event =
+        |event: Event| if event.repository == *repository { event.redact_for_purge() } else { Some(event) };
     for replica in name.map(|name| build_creation_replica(repository, name)).iter().chain([repository]) {
-        delete_events(storage, replica, Stamp(0)..=Stamp(u64::MAX), is_purged)?;
+        rewrite_events(storage, replica, Stamp(0)..=Stamp(u64::MAX), redact_event)?;
     }
     context.event_log.invalidate_caches(repository);
     storage.block_until_indexed(storage.get_last_position())
@@ -105,6 +120,7 @@ mod tests {
 
     use super::*;
     use crate::encoding::decode_value;
+    use crate::event_log::event::EventKind;
     use crate::tables::keys::{EVENT_PREFIX, EVENT_STAMP_PREFIX};
     use crate::test_node::{TestNode, push_blob_to_ref};
     use crate::{Credential, PurgeScope};

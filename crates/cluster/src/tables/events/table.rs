@@ -5,9 +5,10 @@ use std::io;
 use refquorum_storage::{StateBatch, Storage};
 use refquorum_types::{ClusterVersion, RepositoryKey};
 
+use super::pruning::has_purged_events;
 use super::rows::{append_events, get_register_prefix, put_bucket_entry, put_event};
 use crate::NodeContext;
-use crate::encoding::decode_value;
+use crate::encoding::{decode_value, encode_value};
 use crate::event_log::event::Event;
 use crate::retention::{Observation, RunningTime};
 use crate::tables::keys::EVENT_PREFIX;
@@ -37,6 +38,15 @@ impl DerivedTable for EventTable {
             observed_at: decode_value::<Event>(value)?.observed_at,
             oid: None,
             had_majority: false,
+        })
+    }
+
+    /// A source may be a backup from before a purge that this node has completed.
+    fn redact_copied_row(&self, storage: &Storage, (key, value): Row) -> io::Result<Option<Row>> {
+        let event: Event = decode_value(&value)?;
+        Ok(match has_purged_events(storage, &event.repository)? {
+            true => event.redact_for_purge().map(|event| (key, encode_value(&event))),
+            false => Some((key, value)),
         })
     }
 
