@@ -52,6 +52,19 @@ Nothing was measured on more than five nodes, or with a day of retained events.
 - **An idle log needs no read.** Its position is the lowest one, from which a new occupancy is read, so it would have expired a cursor that was
   in use. It is read every 5 s. This was found by reading.
 
+## Review
+
+An independent client recorded pushes, renames, deletions and purges on eight nodes, beside 17 consumers that changed nodes for each page. The faults
+were kills of two and of all nodes, pauses, partitions, two erased disks, two restored disks and drains. In three runs with 31,387 acknowledged updates,
+no consumer missed a ref value, or got an uncommitted one or an event of another owner.
+
+| finding | fix |
+| --- | --- |
+| A purge erased a rename to another owner. A lagging consumer of the previous owner never learned that the repository had left. | Such a rename loses only its new name, and only readers of the previous owner get it, as a deletion. |
+| Nothing filtered an event that a replica copies after it has completed the purge. This was found by reading; three recoveries from a backup did not show it. | The replica stores a key for the purge, which filters copies and reads. The root cannot replace it, because an expiry writes the same root and keeps the events. |
+
+A suspected gap during an upgrade does not exist. A prepared node records no event, but it adopts version 7 before it handles a message of an active node.
+
 ## Limits
 
 - An absent node's position follows the majority at 10 minutes. If a value reaches the other replicas later than that, the absent node no longer

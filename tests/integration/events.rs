@@ -61,7 +61,9 @@ impl<'a> Consumer<'a> {
         let is_new = |event: &&Value| {
             self.seen_events.insert(format_row(event, &["type", "incarnation", "ref", "version"]))
         };
-        self.events.extend(events.iter().filter(is_new).cloned());
+        // A replica can record the creation of `dev up`'s example after the first cursor.
+        let is_relevant = |event: &&Value| event["repository"] != "demo/hello";
+        self.events.extend(events.iter().filter(is_relevant).filter(is_new).cloned());
         Some(events.len())
     }
 

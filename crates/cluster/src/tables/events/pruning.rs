@@ -121,6 +121,7 @@ mod tests {
     use super::*;
     use crate::encoding::decode_value;
     use crate::event_log::event::EventKind;
+    use crate::tables::find_table;
     use crate::tables::keys::{EVENT_PREFIX, EVENT_STAMP_PREFIX};
     use crate::test_node::{TestNode, push_blob_to_ref};
     use crate::{Credential, PurgeScope};
@@ -143,7 +144,11 @@ mod tests {
             kinds
         };
         assert_eq!(list_kinds().await, [EventKind::Created, EventKind::Ref]);
+        let storage = &cluster.context.storage;
+        let row = storage.scan_state(id, EVENT_PREFIX, None, 1).unwrap().remove(0);
         cluster.repositories.purge_repositories(Credential::for_node(), name, PurgeScope::All).await.unwrap();
         assert_eq!(list_kinds().await, [EventKind::Deleted]);
+        assert!(is_purged(storage, id, &read_stored_root(storage, id).unwrap()).unwrap());
+        assert_eq!(find_table(&row.0).unwrap().redact_copied_row(storage, row).unwrap(), None);
     }
 }
