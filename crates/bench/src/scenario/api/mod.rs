@@ -5,6 +5,7 @@ mod fixture;
 mod long_poll;
 mod reads;
 mod repositories;
+mod reviews;
 mod writes;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -29,7 +30,7 @@ pub struct ApiOptions {
     #[arg(
         long,
         value_delimiter = ',',
-        default_value = "reads,writes,repositories,long-poll,events,ref-counts"
+        default_value = "reads,reviews,writes,repositories,long-poll,events,ref-counts"
     )]
     parts: Vec<Part>,
     /// Length of each phase
@@ -58,6 +59,7 @@ pub struct ApiOptions {
 #[derive(clap::ValueEnum, Clone, Copy, Debug)]
 enum Part {
     Reads,
+    Reviews,
     Writes,
     Repositories,
     LongPoll,
@@ -101,6 +103,7 @@ pub fn run_scenario(run: &Run, options: &ApiOptions) -> Result<()> {
         };
         match part {
             Part::Reads => scenario.measure_reads(),
+            Part::Reviews => scenario.measure_reviews(),
             Part::Writes => scenario.measure_writes(),
             Part::Repositories => scenario.measure_repositories(),
             Part::LongPoll => scenario.measure_long_polls(),

@@ -7,6 +7,7 @@ use refquorum_types::ObjectId;
 
 use super::file::{MAX_ROWS_PER_READ, READ_SIZE, Snapshot};
 use super::index::{Row, RowSet};
+use super::shortage::retry_on_shortage;
 use crate::generate::PackPrefix;
 use crate::generate::entries::load_whole_entry;
 use crate::generate::writer::PackOutput;
@@ -52,13 +53,17 @@ impl<'a> Selection<'a> {
         Ok(Self { reader: *reader, snapshot, rows, row_count, base_rows, unusable_delta_count })
     }
 
+    pub(super) fn is_selected(&self, oid: &ObjectId) -> bool {
+        self.snapshot.find_row(oid).is_some_and(|row_index| self.rows.has_row(row_index))
+    }
+
     fn write_from_store(&self, oid: &ObjectId, output: &mut PackOutput<'_>) -> Result<()> {
         // The next clone needs the same objects, unless this snapshot is being replaced.
         let reader = ObjectReader { caches_entries: !self.snapshot.is_retired(), ..self.reader };
         let entry = reader.get_entry(oid)?;
         output.write_entry_header(EntryType::Whole(entry.header.kind), entry.header.size);
         if entry.header.delta.is_some() {
-            let whole_entry = load_whole_entry(&reader, oid)?;
+            let whole_entry = retry_on_shortage(&reader, output, |_| load_whole_entry(&reader, oid))?;
             output.write_bytes(whole_entry.stream.as_ref().expect("an encoded whole entry has a stream"))
         } else if entry.header.compressed_size <= READ_SIZE as u64 {
             output.write_bytes(&reader.read_stream(&entry)?)
@@ -74,7 +79,7 @@ impl PackPrefix for Selection<'_> {
     }
 
     fn has_object(&self, oid: &ObjectId) -> Result<bool> {
-        Ok(self.snapshot.find_row(oid).is_some_and(|row_index| self.rows.has_row(row_index)))
+        Ok(self.is_selected(oid))
     }
 
     fn copy_entries(&self, output: &mut PackOutput<'_>) -> Result<()> {
