@@ -28,6 +28,7 @@ mod divergence;
 mod endorsements;
 mod erasure;
 mod erasure_races;
+mod events;
 mod evicted_receipts;
 mod export_generations;
 mod failures;

@@ -1,5 +1,4 @@
-//! Faults around the replication protocol that the simulation must detect. Release 0.1.0 had all but those of
-//! the revocation log.
+//! Faults around the replication protocol that the simulation must detect. Release 0.1.0 had most of them.
 
 use refquorum_simulation::mutation::Expectation::{Stuck, Unsafe, UnsafeFromSeed};
 use refquorum_simulation::mutation::Mutation;
@@ -94,6 +93,15 @@ pub const MUTATIONS: &[Mutation] = &[
             "cluster/repository/history/listing",
             "own_page.is_contiguous(request.end_version, horizon)",
             "!own_page.entries.is_empty()",
+        ]],
+    },
+    Mutation {
+        name: "new-occupancy-keeps-the-event-position",
+        expectation: Unsafe,
+        substitutions: &[[
+            "cluster/events/topology",
+            "&(node, since_epochs)",
+            "&(node, since_epochs.is_empty())",
         ]],
     },
 ];

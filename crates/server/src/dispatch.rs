@@ -14,8 +14,8 @@ use refquorum_types::RepositoryName;
 
 use crate::access::check_admin_route;
 use crate::api::{
-    archive, audit, cluster, commits, comparison, contents, divergences, files, log, openapi, ref_lookups,
-    refs, repositories, tokens, trees,
+    archive, audit, cluster, commits, comparison, contents, divergences, events, files, log, openapi,
+    ref_lookups, refs, repositories, tokens, trees,
 };
 use crate::audit_log::{annotate_request, start_audit_record};
 use crate::body::RequestBody;
@@ -29,7 +29,6 @@ use crate::read_batch::ReadBatch;
 use crate::response::{Response, TEXT_TYPE, build_error_response, build_ok_response, disable_keep_alive};
 use crate::route::{
     API_PREFIX, Access, AdminRoute, AdminScope, BodyUse, PublicRoute, RepositoryRoute, Route, RouteClass,
-    find_parameter,
 };
 use crate::route_proxy::{forward_route, is_long_poll};
 use crate::smart_http::{advertisement, fetch, push, push_connection};
@@ -164,9 +163,8 @@ async fn serve_route(
     if route.is_write() || spec.body != BodyUse::Empty {
         call.check_arriving_token().await?;
     }
-    if let (Origin::Client(connection), Route::Repository(_, RepositoryRoute::ReadRef { .. })) =
-        (origin, route)
-        && find_parameter(head.uri.query(), "wait_seconds").is_some()
+    if let Origin::Client(connection) = origin
+        && route.is_long_poll(head.uri.query())
     {
         connection.begin_long_poll();
     }
@@ -311,6 +309,7 @@ async fn serve_admin_route(call: &Call<'_>, route: AdminRoute<'_>) -> Result<Res
         AdminRoute::CollectGarbage(name) => repositories::collect_garbage(call, name).await,
         AdminRoute::RevokeToken => tokens::revoke_token(call).await,
         AdminRoute::ListRevocations => tokens::list_revocations(call).await,
+        AdminRoute::ReadEvents => events::read_cluster_events(call).await,
         AdminRoute::DescribeCluster => cluster::describe_cluster(call).await,
         AdminRoute::DrainNode(name) => cluster::drain_node(call, name).await,
         AdminRoute::ReplaceNode(name) => cluster::replace_node(call, name).await,
@@ -353,6 +352,7 @@ async fn serve_repository_route(
         }
         RepositoryRoute::FetchDiscovery => Box::pin(advertisement::advertise_fetch(call, repository)).await,
         RepositoryRoute::PushDiscovery => Box::pin(advertisement::advertise_push(call, repository)).await,
+        RepositoryRoute::ReadEvents => Box::pin(events::read_repository_events(call, repository)).await,
         RepositoryRoute::Describe => Box::pin(repositories::describe_repository(repository)).await,
         // Like the cluster status, this must show an operator why there is no majority.
         RepositoryRoute::ListReplicas if call.claims.is_admin() => {

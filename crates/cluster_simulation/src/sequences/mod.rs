@@ -5,6 +5,7 @@ mod catalog;
 mod clocks;
 mod declarations;
 mod endorsements;
+mod events;
 mod excluded_bundles;
 mod recovery;
 mod renames;

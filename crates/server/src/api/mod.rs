@@ -11,6 +11,7 @@ pub(crate) mod comparison;
 pub(crate) mod contents;
 mod cursor;
 pub(crate) mod divergences;
+pub(crate) mod events;
 pub(crate) mod files;
 mod json_object;
 pub(crate) mod log;

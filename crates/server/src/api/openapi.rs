@@ -6,8 +6,8 @@ use serde_json::{Value, json};
 use utoipa::OpenApi;
 
 use super::{
-    archive, audit, cluster, commits, comparison, contents, divergences, files, log, ref_lookups, refs,
-    repositories, tokens, trees,
+    archive, audit, cluster, commits, comparison, contents, divergences, events, files, log, ref_lookups,
+    refs, repositories, tokens, trees,
 };
 use crate::response::{ErrorResponse, JSON_TYPE, Response, build_ok_response};
 use crate::route::Route;
@@ -34,6 +34,8 @@ use crate::route::Route;
         ref_lookups::look_up_refs,
         refs::update_refs,
         refs::list_history,
+        events::read_repository_events,
+        events::read_cluster_events,
         contents::read_commit,
         trees::read_tree,
         files::read_file,
