@@ -34,8 +34,8 @@ pub use batch::{MAX_KEY_LENGTH, StateBatch};
 pub use error::{Corruption, InsertError, OpenError};
 pub use objects::roots::{RootSource, RootVisitor};
 pub use objects::{
-    InstalledPacks, MAX_LOGGED_PACK_BYTES, ObjectStore, OfferedPack, Pin, ReceivedPack, Verification,
-    get_stored_size,
+    InstalledPacks, MAX_LOGGED_PACK_BYTES, ObjectStore, OfferedPack, Pin, ReceivedPack, SpoolWriteback,
+    Verification, get_stored_size,
 };
 pub use options::{CorruptionCallback, FatalErrorCallback, PackingOptions, StorageOptions};
 pub use pacing::Pacer;

@@ -35,7 +35,7 @@ const MAX_SHORT_HISTORY_LENGTH: usize = 16;
 /// A scan of the store replaces the walk of a history if it visits at most this many objects per commit.
 const MAX_SCANNED_OBJECTS_PER_NODE: u64 = 64;
 /// A pack up to this size shares the next sync of the log. A larger one needs two syncs for its own file.
-const MAX_LOGGED_PACK_SIZE: usize = 512 << 10;
+pub(super) const MAX_LOGGED_PACK_SIZE: usize = 512 << 10;
 /// A fetch pauses while the index is this far behind the log.
 const MAX_BACKLOG_BYTES: u64 = 32 << 20;
 /// More oids are looked up on a blocking thread.
@@ -44,6 +44,15 @@ const MAX_INLINE_PIN_COUNT: usize = 64;
 /// The objects that a replica is fetching. The channel of each closes when its fetch ends.
 #[derive(Default)]
 pub(crate) struct Transfers(Mutex<HashMap<ObjectId, watch::Receiver<()>>>);
+
+impl Transfers {
+    /// Makes the fetches of `oids` wait until the channel of `transfer` closes.
+    pub(super) fn register_transfer(&self, oids: &[ObjectId], transfer: &watch::Receiver<()>) {
+        if transfer.has_changed().is_ok() {
+            self.0.lock().extend(oids.iter().map(|oid| (*oid, transfer.clone())));
+        }
+    }
+}
 
 #[derive(Clone, Copy)]
 pub(crate) enum Purpose {
@@ -170,23 +179,36 @@ impl ObjectTransfer {
         source: NodeId,
         id: PushedPackId,
         wants: Vec<ObjectId>,
+        haves: Vec<ObjectId>,
+    ) -> RpcResult<Pin> {
+        let tips = wants.clone();
+        let download_pack = |haves| async move {
+            let request =
+                PackRequest { repository: target.id.clone(), wants, haves, boundary: Boundary::Guessed };
+            let body = self.context.request_stream(source, PUSHED_PACK_PATH, &(id, request)).await?;
+            self.download_peer_pack(body, Purpose::CatchUp).await
+        };
+        self.insert_pushed_pack(target, source, watch::Sender::default(), tips, haves, download_pack).await
+    }
+
+    /// Inserts the pack of a push of `wants`, after its missing prerequisites, and returns a pin of `wants` from before
+    /// the insertion. `read_pack` gets the stored `haves`. Other fetches of `wants` wait for `own_fetch`.
+    pub(super) async fn insert_pushed_pack<F: Future<Output = RpcResult<(IndexedPack, Reservation)>>>(
+        self: &Arc<Self>,
+        target: &Arc<TransferTarget>,
+        source: NodeId,
+        own_fetch: watch::Sender<()>,
+        wants: Vec<ObjectId>,
         mut haves: Vec<ObjectId>,
+        read_pack: impl FnOnce(Vec<ObjectId>) -> F,
     ) -> RpcResult<Pin> {
         let _permit = target.gate.acquire_permit()?;
         let _haves_pin = self.retain_stored_objects(target, &mut haves).await?;
-        let pin = self.pin_objects(target, wants.clone()).await?;
-        let (own_fetch, receiver) = watch::channel(());
-        target.transfers.0.lock().extend(pin.get_missing().iter().map(|oid| (*oid, receiver.clone())));
-        let request = PackRequest {
-            repository: target.id.clone(),
-            wants,
-            haves: haves.clone(),
-            boundary: Boundary::Guessed,
-        };
+        let pin = self.pin_objects(target, wants).await?;
+        target.transfers.register_transfer(pin.get_missing(), &own_fetch.subscribe());
         let pull = async {
             self.wait_for_pack_capacity(&target.id).await?;
-            let body = self.context.request_stream(source, PUSHED_PACK_PATH, &(id, request)).await?;
-            let (pack, _reservation) = self.download_peer_pack(body, Purpose::CatchUp).await?;
+            let (pack, _reservation) = read_pack(haves.clone()).await?;
             let prerequisites = self.pin_objects(target, pack.manifest.prerequisites.clone()).await?;
             if !prerequisites.is_complete() {
                 self.fetch_absent_objects(target, source, prerequisites.get_missing().to_vec(), haves, true)

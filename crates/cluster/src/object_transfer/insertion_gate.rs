@@ -11,6 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use refquorum_replication::Register;
 use refquorum_types::RefName;
+use tokio::sync::watch;
 
 use crate::tables::registers::catalog::{ROOT_NAME, is_deletion_marker};
 use crate::tables::registers::horizon::{HORIZON_NAME, Horizon};
@@ -26,6 +27,8 @@ struct GateState {
     is_deleted: bool,
     permit_ids: BTreeSet<u64>,
     next_permit_id: u64,
+    /// An erasure has waited for the permits with a lower id.
+    awaited_end_id: watch::Sender<u64>,
 }
 
 pub(crate) struct InsertionPermit {
@@ -68,9 +71,18 @@ impl InsertionGate {
     /// Waits until the permits that exist at the call are dropped.
     pub async fn wait_for_insertions(&self) {
         let end_id = self.0.lock().next_permit_id;
+        self.0.lock().awaited_end_id.send_modify(|id| *id = end_id.max(*id));
         while self.0.lock().permit_ids.first().is_some_and(|id| *id < end_id) {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+}
+
+impl InsertionPermit {
+    /// Returns once an erasure waits for this permit. A holder whose duration a client controls must then drop it.
+    pub async fn wait_for_erasure(&self) {
+        let mut awaited_end_id = self.state.lock().awaited_end_id.subscribe();
+        awaited_end_id.wait_for(|end_id| self.id < *end_id).await.ok();
     }
 }
 

@@ -1,4 +1,4 @@
-//! Moves objects between replicas: attachments, peer fetches and repairs. It knows nothing of refs.
+//! Moves objects between replicas: attachments, pack streams, peer fetches and repairs. It knows nothing of refs.
 
 pub(crate) mod attachment;
 pub(crate) mod disk_space;
@@ -6,6 +6,7 @@ pub(crate) mod division;
 pub(crate) mod fetch;
 pub(crate) mod insertion_gate;
 mod pack_copy;
+pub(crate) mod pack_stream;
 mod plan;
 pub(crate) mod pushed_pack;
 pub(crate) mod repair;
@@ -43,6 +44,8 @@ pub(crate) struct ObjectTransfer {
     pub object_cache: ObjectCache,
     pub pack_limits: Limits,
     pushed_packs: PushedPacks,
+    outgoing_streams: pack_stream::OutgoingStreams,
+    incoming_streams: pack_stream::IncomingStreams,
     pub repairs: Arc<RepairQueue>,
     copy_throttle: Throttle,
     fetch_permits: Mutex<HashMap<NodeId, Arc<Semaphore>>>,
@@ -75,6 +78,7 @@ impl Service for ObjectTransfer {
             transfer.serve_pack_files(body)
         });
         router.add_rpc::<pack_copy::OfferPacks>(self);
+        router.add_rpc::<pack_stream::AnnounceStream>(self);
         router.add_rpc::<plan::ListHistory>(self);
         router.add_rpc::<repair::FindCopies>(self);
         router.add_rpc::<repair::ReadEntry>(self);
@@ -106,6 +110,8 @@ impl ObjectTransfer {
             object_cache: ObjectCache::new(config.cache.object_size).enable_base_packs(base_pack_options),
             pack_limits,
             pushed_packs: PushedPacks::default(),
+            outgoing_streams: Default::default(),
+            incoming_streams: Default::default(),
             repairs,
             fetch_permits: Mutex::default(),
             low_disks: Default::default(),

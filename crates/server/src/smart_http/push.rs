@@ -14,7 +14,7 @@ use futures_util::{FutureExt, stream};
 use http::{HeaderValue, StatusCode};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
-use refquorum_cluster::{Error as ClusterError, Forwarded, RefError, RefUpdate, Repository};
+use refquorum_cluster::{Error as ClusterError, Forwarded, PackStreams, RefError, RefUpdate, Repository};
 use refquorum_git::ShortagePolicy;
 use refquorum_git::pkt_line::{KEEPALIVE_INTERVAL, KEEPALIVE_PACKET};
 use refquorum_git::receive_pack::{Capabilities, Command, PushRequest, encode_fatal_message, encode_report};
@@ -61,7 +61,8 @@ pub(crate) async fn serve_push(
 ) -> Result<Response> {
     call.claims.check_push()?;
     let open_result = match call.open_cached_repository(name).await {
-        Ok(_) | Err(Error::Cluster(ClusterError::Elsewhere(_) | ClusterError::Moved)) => Ok(()),
+        Ok(repository) => Ok(Some(repository)),
+        Err(Error::Cluster(ClusterError::Elsewhere(_) | ClusterError::Moved)) => Ok(None),
         // Git shows the reason of a refusal only in a report. A second attempt would double the time to it.
         Err(error) if error.classify_error().0 == StatusCode::SERVICE_UNAVAILABLE => Err(error),
         Err(error) => return Err(error),
@@ -93,9 +94,12 @@ pub(crate) async fn serve_push(
         .check_arriving_token()
         .await
         .and(open_result)
-        .and_then(|()| check_command_count(call, &section.request))
+        .and_then(|repository| check_command_count(call, &section.request).map(|()| repository))
     {
-        Ok(()) => call.receive_upload(section.read_pack(call.server, body)).await,
+        Ok(repository) => {
+            let start_streams = |section: &CommandSection| start_pack_streams(call, &repository?, section);
+            call.receive_upload(section.read_pack(call.server, body, start_streams)).await
+        }
         Err(error) => (Err(error), call.credential),
     };
     let upload = match upload {
@@ -133,6 +137,27 @@ pub(crate) async fn serve_push(
         RESULT_TYPE,
         create_report_body(connection.flush_signal.clone(), sends_keepalives, report),
     ))
+}
+
+/// Returns `None` if the token may not write one of the refs, because the push then probably stores no pack.
+fn start_pack_streams(
+    call: &Call<'_>,
+    repository: &Repository,
+    section: &CommandSection,
+) -> Option<PackStreams> {
+    let updates = section.request.commands.iter().map(|command| parse_update(call, command).ok());
+    let updates: Vec<_> =
+        updates.collect::<Option<_>>().filter(|_| repository.get_object_format() == section.format)?;
+    repository.start_pack_streams(call.credential, &updates)
+}
+
+/// The error is the `ng` reason.
+fn parse_update(call: &Call<'_>, command: &Command) -> Result<RefUpdate, String> {
+    let name =
+        RefName::parse_bytes(&command.name).map_err(|error| format!("invalid ref name: {}", error.reason))?;
+    let remedy = if name.as_str().starts_with("refs/tags/") { TAG_REMEDY } else { "" };
+    call.claims.check_write(&name).map_err(|error| format!("{error}{remedy}"))?;
+    Ok(RefUpdate { name, old_oid: command.old_oid, new_oid: command.new_oid })
 }
 
 /// Returns a body that starts `report` once the response headers have reached the socket.
@@ -180,7 +205,7 @@ async fn complete_push(
     let error = loop {
         attempt_count += 1;
         let is_spooled = upload.is_spooled();
-        let result = match open_current_repository(call, name, section, is_spooled).await {
+        let result = match open_current_repository(call, name, section, upload.is_single_use()).await {
             Ok(repository) => {
                 confirm_answer(&repository, apply_commands(call, &repository, request, &mut upload).await)
                     .await
@@ -213,13 +238,13 @@ async fn open_current_repository(
     call: &Call<'_>,
     name: &RepositoryName,
     section: &CommandSection,
-    is_spooled: bool,
+    is_single_use: bool,
 ) -> Result<Repository> {
     let mut repository = call.open_cached_repository(name).await?;
     repository.check_current()?;
     let format = repository.get_object_format();
     // Neither a rejection nor a pack that can be used only once may go to an earlier owner of the name.
-    if is_spooled || format != section.format {
+    if is_single_use || format != section.format {
         Box::pin(repository.confirm_all_refs()).await?;
     }
     if format != section.format {
@@ -239,15 +264,8 @@ async fn apply_commands(
     upload: &mut Upload,
 ) -> Result<Vec<CommandResult>> {
     let mut updates = Vec::with_capacity(request.commands.len());
-    let mut add_update = |command: &Command| {
-        let name = RefName::parse_bytes(&command.name)
-            .map_err(|error| format!("invalid ref name: {}", error.reason))?;
-        let remedy = if name.as_str().starts_with("refs/tags/") { TAG_REMEDY } else { "" };
-        call.claims.check_write(&name).map_err(|error| format!("{error}{remedy}"))?;
-        updates.push(RefUpdate { name, old_oid: command.old_oid, new_oid: command.new_oid });
-        Ok(())
-    };
-    let mut results: Vec<CommandResult> = request.commands.iter().map(&mut add_update).collect();
+    let add_update = |command| parse_update(call, command).map(|update| updates.push(update));
+    let mut results: Vec<CommandResult> = request.commands.iter().map(add_update).collect();
     for name in call.claims.get_write_scope().iterate_likely_refs(repository.get_default_branch()) {
         repository.record_push_request(name);
     }
@@ -259,8 +277,12 @@ async fn apply_commands(
     let update_results = if updates.is_empty() || (is_atomic && has_rejection) {
         vec![Err(RefError::AtomicFailure); updates.len()]
     } else {
-        let pack = updates.iter().any(|update| update.new_oid.is_some()).then(|| upload.take_pack());
-        let mut writer = call.build_writer();
+        let (mut writer, mut pack) = (call.build_writer(), None);
+        if updates.iter().any(|update| update.new_oid.is_some()) {
+            let (data, streams) = upload.take_pack(call.server).await?;
+            writer.set_pack_streams(streams);
+            pack = Some(data);
+        }
         writer.is_import =
             call.claims.is_admin() && request.push_options.iter().any(|option| option[..] == *b"import");
         repository.update_refs(&writer, &updates, is_atomic, pack).await?

@@ -4,9 +4,10 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use refquorum_cluster::MAX_INLINE_PACK_SIZE;
+use futures_util::{StreamExt, stream};
+use refquorum_cluster::{MAX_INLINE_PACK_SIZE, PackStreams};
 use refquorum_git::receive_pack::{Capabilities, PushParser, PushRequest};
-use refquorum_git::{PackData, SpoolFile};
+use refquorum_git::{PackData, SpoolContent, SpoolFile};
 use refquorum_transport::Body;
 use refquorum_transport::body::{create_channel_body, create_full_body};
 use refquorum_types::ObjectFormat;
@@ -21,6 +22,8 @@ use crate::state::Server;
 const FORMAT_DETECTION_LENGTH: usize = 76;
 /// The files of uploads may take this fraction of the descriptor limit. The connections take up to 9/16.
 const DESCRIPTOR_DIVISOR: u64 = 8;
+/// During a write to its spool file, an upload reads further chunks until it has this many bytes.
+const MAX_READAHEAD_SIZE: usize = 256 << 10;
 
 /// The part of a push that precedes the pack.
 pub(super) struct CommandSection {
@@ -31,11 +34,15 @@ pub(super) struct CommandSection {
 }
 
 /// A complete request body.
+#[derive(Default)]
 pub(super) struct Upload {
-    /// The command section, followed by the pack unless that is in `spool_file`.
+    /// The command section, followed by the pack unless that is in `spool_content`.
     bytes: Bytes,
     pack_offset: usize,
     spool_file: Option<SpoolFile>,
+    /// The content of `spool_file`. It outlasts an attempt with `streams`, which takes the file before its barrier.
+    spool_content: Option<SpoolContent>,
+    streams: Option<PackStreams>,
     /// The shares of `Budgets::spool_files` and `Budgets::spooled_uploads`.
     _spool_reservation: Option<(Reservation, Arc<()>)>,
 }
@@ -102,8 +109,13 @@ impl CommandSection {
         }
     }
 
-    /// Reads the rest of the body. Call it once.
-    pub async fn read_pack(&mut self, server: &Server, body: &mut RequestBody) -> Result<Upload> {
+    /// Reads the rest of the body. Call it once. `start_streams` is called once the pack exceeds an attachment.
+    pub async fn read_pack<'body>(
+        &mut self,
+        server: &Server,
+        body: &'body mut RequestBody,
+        start_streams: impl FnOnce(&Self) -> Option<PackStreams>,
+    ) -> Result<Upload> {
         let memory_budget = &server.budgets.request_memory;
         let mut buffer = std::mem::replace(&mut self.buffer, Buffer::new(memory_budget));
         let (pack_offset, max_size) = (self.request.pack_offset, server.get_limits().max_pack_size);
@@ -117,7 +129,7 @@ impl CommandSection {
             check_size(buffer.as_ref().len() - pack_offset)?;
             let Some(chunk) = body.read_chunk().await? else {
                 let bytes = Bytes::from_owner(buffer);
-                return Ok(Upload { bytes, pack_offset, spool_file: None, _spool_reservation: None });
+                return Ok(Upload { bytes, pack_offset, ..Upload::default() });
             };
             buffer.append_bytes(&chunk)?;
         }
@@ -127,14 +139,37 @@ impl CommandSection {
         let cluster = server.cluster.clone();
         let mut file =
             server.cluster.context.run_blocking(move || cluster.context.create_spool_file()).await?;
-        let mut next_chunk = Some(Bytes::from(buffer.split_off(memory_budget, pack_offset)?));
-        while let Some(chunk) = next_chunk {
-            size += chunk.len();
+        let read_chunk = async |body: &'body mut RequestBody| {
+            Ok::<_, Error>(body.read_chunk().await?.map(|chunk| (chunk, body)))
+        };
+        let mut chunks = std::pin::pin!(stream::try_unfold(body, read_chunk).fuse());
+        let mut unwritten_bytes = buffer.split_off(memory_budget, pack_offset)?;
+        let (mut start_streams, mut streams) = (Some(start_streams), None);
+        loop {
+            if unwritten_bytes.is_empty() {
+                let Some(chunk) = chunks.next().await else { break };
+                unwritten_bytes = chunk?.to_vec();
+            }
+            let bytes = std::mem::take(&mut unwritten_bytes);
+            size += bytes.len();
             check_size(size)?;
             reservation.set_size(size)?;
-            server.cluster.context.check_spool_space(chunk.len())?;
-            file = server.cluster.context.run_blocking(move || file.write_all(&chunk).map(|()| file)).await?;
-            next_chunk = body.read_chunk().await?;
+            server.cluster.context.check_spool_space(bytes.len())?;
+            if let Some(start_streams) = start_streams.take_if(|_| size > MAX_INLINE_PACK_SIZE) {
+                streams = start_streams(self);
+            }
+            let mut write =
+                server.cluster.context.run_blocking(move || file.write_all(&bytes).map(|()| file));
+            file = loop {
+                tokio::select! {
+                    biased;
+                    result = &mut write => break result?,
+                    Some(chunk) = chunks.next(), if unwritten_bytes.len() < MAX_READAHEAD_SIZE => {
+                        unwritten_bytes.extend_from_slice(&chunk?);
+                    }
+                }
+            };
+            streams.iter().for_each(|streams| streams.record_upload(file.get_content()));
         }
         let spool_file = if size <= MAX_INLINE_PACK_SIZE {
             buffer.append_bytes(
@@ -147,28 +182,47 @@ impl CommandSection {
         Ok(Upload {
             bytes: Bytes::from_owner(buffer),
             pack_offset,
+            spool_content: spool_file.as_ref().map(|file| file.get_content().clone()),
             spool_file,
+            streams,
             _spool_reservation: Some((reservation, descriptor_share)),
         })
     }
 }
 
 impl Upload {
+    /// Becomes false once the pack cannot be used again.
     pub fn is_spooled(&self) -> bool {
-        self.spool_file.is_some()
+        self.spool_content.is_some()
     }
 
-    /// A spool file can be taken only once.
-    pub fn take_pack(&mut self) -> PackData {
-        self.spool_file
-            .take()
-            .map_or_else(|| PackData::Memory(self.bytes.slice(self.pack_offset..)), PackData::File)
+    /// Returns whether the next [`Self::take_pack`] is the last.
+    pub fn is_single_use(&self) -> bool {
+        self.is_spooled() && self.streams.is_none()
+    }
+
+    /// Returns the pack, and its streams to the other replicas.
+    pub async fn take_pack(&mut self, server: &Server) -> Result<(PackData, Option<PackStreams>)> {
+        let Some(content) = self.spool_content.take() else {
+            return Ok((PackData::Memory(self.bytes.slice(self.pack_offset..)), None));
+        };
+        self.spool_content = self.streams.is_some().then(|| content.clone());
+        let cluster = server.cluster.clone();
+        let copy_content = move || {
+            cluster.context.check_spool_space(content.get_size() as usize)?;
+            let mut file = cluster.context.create_spool_file()?;
+            io::copy(&mut content.open_range(0..content.get_size()), &mut file).map(|_| file)
+        };
+        let file = match self.spool_file.take() {
+            Some(file) => file,
+            None => server.cluster.context.run_blocking(copy_content).await?,
+        };
+        Ok((PackData::File(file), self.streams.take()))
     }
 
     /// Returns the whole request body again, for a peer.
     pub fn create_body(&self, server: &Arc<Server>) -> Result<Body> {
-        let Some(spool_file) = &self.spool_file else { return Ok(create_full_body(self.bytes.clone())) };
-        let content = spool_file.get_content();
+        let Some(content) = &self.spool_content else { return Ok(create_full_body(self.bytes.clone())) };
         let (commands, mut file) = (self.bytes.clone(), content.open_range(0..content.get_size()));
         let (mut writer, body) = create_channel_body();
         // A failure leaves the body unfinished, which fails the request.

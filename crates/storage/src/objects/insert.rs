@@ -18,7 +18,7 @@ use super::data_files::HiddenState;
 use super::duplicates::{DuplicateVerifier, Verification};
 use super::overlay::{Overlay, StoredBatch};
 use super::registry::OverlayChange;
-use super::spool_writeback::write_back_gradually;
+use super::spool_writeback::SpoolWriteback;
 use super::{ObjectStore, OidSet, Pin};
 use crate::error::create_stopped_error;
 use crate::record::{ExternalData, Header, Record, StoreObjects};
@@ -133,7 +133,7 @@ impl ObjectStore {
     }
 
     pub(super) fn prepare_file_payload(&self, spool_file: TemporaryFile) -> io::Result<Payload> {
-        write_back_gradually(spool_file.as_file(), &self.engine.log)?;
+        SpoolWriteback::default().write_back_file(spool_file.as_file(), &self.engine.log)?;
         self.adopt_payload(spool_file)
     }
 

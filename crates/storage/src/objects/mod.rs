@@ -46,6 +46,7 @@ use refquorum_git::{EntryScanner, EntrySource, ObjectReader, STALE_ENTRY_ERROR_K
 use refquorum_types::{ObjectFormat, ObjectId, RepositoryId};
 pub(crate) use registry::StoreRegistry;
 pub(crate) use shared_file::ExternalDataWriter;
+pub use spool_writeback::SpoolWriteback;
 
 use self::admission::UnindexedBytes;
 use self::damage_trace::IntactRoots;

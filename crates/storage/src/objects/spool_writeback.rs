@@ -10,8 +10,10 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use nix::libc;
+use refquorum_git::SpoolContent;
 use tokio::time::Instant;
 
+use crate::Storage;
 use crate::background::WRITEBACK_BYTES;
 use crate::log::Log;
 use crate::scheduler::sleep_thread;
@@ -21,17 +23,34 @@ const PAUSE_RATIO: u32 = 3;
 /// Keeps a pack progressing on a disk that is slow or saturated.
 const MAX_PAUSE: Duration = Duration::from_millis(4);
 
-/// Writes the whole chunks of `file`, with pauses once `log` has synced meanwhile. The caller syncs the file.
-pub fn write_back_gradually(file: &File, log: &Log) -> io::Result<()> {
-    let initial_sync_count = log.sync_count.load(Ordering::Relaxed);
-    for chunk_index in 0..file.metadata()?.len() / WRITEBACK_BYTES {
-        let started_at = Instant::now();
-        write_chunk(file, chunk_index * WRITEBACK_BYTES)?;
-        if log.sync_count.load(Ordering::Relaxed) != initial_sync_count {
-            sleep_thread(MAX_PAUSE.min(started_at.elapsed() * PAUSE_RATIO));
-        }
+/// The progress of the writeback of one file, which may still grow.
+#[derive(Default)]
+pub struct SpoolWriteback {
+    written_chunk_count: u64,
+    initial_sync_count: Option<u64>,
+}
+
+impl SpoolWriteback {
+    /// Writes the new whole chunks of `content`, so that its insertion has less to sync. Blocks.
+    /// After an error, the file must not be inserted, because its sync would not report that error again.
+    pub fn write_back_content(&mut self, storage: &Storage, content: &SpoolContent) -> io::Result<()> {
+        self.write_back_file(content.as_file(), &storage.engine.log)
     }
-    Ok(())
+
+    /// Writes the new whole chunks of `file`, with pauses once `log` has synced meanwhile. The caller syncs the file.
+    pub(super) fn write_back_file(&mut self, file: &File, log: &Log) -> io::Result<()> {
+        let initial_sync_count =
+            *self.initial_sync_count.get_or_insert(log.sync_count.load(Ordering::Relaxed));
+        for chunk_index in self.written_chunk_count..file.metadata()?.len() / WRITEBACK_BYTES {
+            let started_at = Instant::now();
+            write_chunk(file, chunk_index * WRITEBACK_BYTES)?;
+            self.written_chunk_count += 1;
+            if log.sync_count.load(Ordering::Relaxed) != initial_sync_count {
+                sleep_thread(MAX_PAUSE.min(started_at.elapsed() * PAUSE_RATIO));
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Waits until the disk has the chunk at `offset`. A later sync does not repeat an error that this returns.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashSet;
 use refquorum_git::{Error as GitError, IncompletePack, PackData};
-use refquorum_storage::{Pin, SpaceUse, get_stored_size};
+use refquorum_storage::{DiskSpace, Pin, SpaceUse, get_stored_size};
 use refquorum_types::{NodeId, ObjectId};
 
 use super::Update;
@@ -17,7 +17,7 @@ use crate::replica_host::list_common_tips;
 use crate::replica_host::register_space::RegisterChange;
 use crate::repository::confirmed::MAX_STORED_SIZE_NAME;
 use crate::repository::history::SearchScope;
-use crate::{ConfirmedRepository, Error, Repository, Result};
+use crate::{ConfirmedRepository, Error, PackStreams, Repository, Result};
 
 /// Bounds the oids of one request to the peers.
 const MAX_REQUESTED_OID_COUNT: usize = 1 << 16;
@@ -33,6 +33,23 @@ pub(super) struct StoredPack {
     prerequisites: Vec<ObjectId>,
     attached_oids: HashSet<ObjectId>,
     pushed_pack: Option<Arc<PushedPack>>,
+    /// The streams of `pushed_pack`, if they have its manifest.
+    pub streams: Option<Arc<PackStreams>>,
+}
+
+impl Repository {
+    /// Fails if `space` has no room for a pushed pack of `size` stored bytes.
+    pub(super) fn check_pack_space(&self, space: DiskSpace, size: u64) -> io::Result<()> {
+        self.handle
+            .objects
+            .check_growth(space, size, size, |growth_bytes| SpaceUse::PushedObjects { growth_bytes })
+    }
+
+    /// Fails if no majority has disk space for a pack of `size` stored bytes.
+    pub(super) fn check_peer_space(&self, size: u64) -> io::Result<()> {
+        let check_space = |space| self.check_pack_space(space, size);
+        self.repositories.transfer.check_peer_space(self.handle.id.group, check_space)
+    }
 }
 
 impl ConfirmedRepository {
@@ -45,9 +62,7 @@ impl ConfirmedRepository {
         let (pack, _prerequisites_pin) = pack.into_parts();
         let size = get_stored_size(&pack);
         if size > 0 {
-            let get_use = |growth_bytes| SpaceUse::PushedObjects { growth_bytes };
-            let check_space = |space| self.handle.objects.check_growth(space, size, size, get_use);
-            self.repositories.transfer.check_peer_space(self.handle.id.group, check_space)?;
+            self.check_peer_space(size)?;
         }
         let attachment =
             if pack.manifest.entries.is_empty() { Some(Bytes::new()) } else { encode_attachment(&pack) };
@@ -61,7 +76,17 @@ impl ConfirmedRepository {
         let pin = self.insert_pack(pack, max_stored_size)?;
         let checked_size_limit = (size > 0).then_some(max_stored_size.unwrap_or(u64::MAX));
         let attachment = attachment.unwrap_or_default();
-        Ok((StoredPack { attachment, checked_size_limit, prerequisites, attached_oids, pushed_pack }, pin))
+        Ok((
+            StoredPack {
+                attachment,
+                checked_size_limit,
+                prerequisites,
+                attached_oids,
+                pushed_pack,
+                streams: None,
+            },
+            pin,
+        ))
     }
 }
 
@@ -119,7 +144,7 @@ impl Update<'_> {
     }
 
     /// Even without new objects, an update adds history to the index.
-    fn check_space_for_refs(&self) -> io::Result<()> {
+    pub(super) fn check_space_for_refs(&self) -> io::Result<()> {
         let Repository { repositories, handle, .. } = self.repository;
         let change =
             RegisterChange::from_commands(&handle.id, self.commands.iter().map(|(_, command)| command));
@@ -170,23 +195,30 @@ impl Update<'_> {
         Ok(())
     }
 
+    /// Removes the duplicates from `oids`, and those that are evidently committed already.
+    pub(super) fn remove_committed_oids(&self, oids: &mut Vec<ObjectId>) {
+        let old_oids = self.list_oids(|command| &command.expected).into_iter();
+        let mut known_oids: HashSet<_> = old_oids.chain(list_common_tips(&self.repository.handle)).collect();
+        oids.retain(|oid| known_oids.insert(*oid));
+    }
+
     /// Copies to a majority those of `wants` that are not evidently committed already.
     async fn replicate_new_values(&self, mut wants: Vec<ObjectId>) -> Result<()> {
         let Repository { repositories, handle, .. } = self.repository;
         let mut haves = self.list_oids(|command| &command.expected);
-        let mut known_oids: HashSet<_> = haves.iter().copied().chain(list_common_tips(handle)).collect();
         // The replicas request a pushed pack by all of its new values.
         if self.stored_pack.pushed_pack.is_none() {
-            wants.retain(|oid| known_oids.insert(*oid));
+            self.remove_committed_oids(&mut wants);
         }
         if wants.is_empty() {
             return Ok(());
         }
         haves.extend(self.stored_pack.pushed_pack.iter().flat_map(|pack| &pack.prerequisites));
-        let pack_id = self.stored_pack.pushed_pack.as_ref().map(|pack| pack.id);
+        let StoredPack { pushed_pack, streams, .. } = &self.stored_pack;
+        let pack = pushed_pack.as_ref().map(|pack| (pack.id, streams.as_deref()));
         repositories
             .replicas
-            .replicate_objects(handle, wants, haves, pack_id, std::future::ready(true), &[])
+            .replicate_objects(handle, wants, haves, pack, std::future::ready(true), &[])
             .await
     }
 

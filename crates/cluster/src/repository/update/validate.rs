@@ -29,6 +29,10 @@ pub(super) struct ValidatedPack {
 }
 
 impl ValidatedPack {
+    pub fn get_pack(&self) -> &IndexedPack {
+        &self.pack
+    }
+
     /// Returns the pack, and the pin that must outlast its insertion.
     pub fn into_parts(self) -> (IndexedPack, Option<Pin>) {
         (self.pack, self.prerequisites_pin)
