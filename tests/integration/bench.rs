@@ -125,6 +125,15 @@ fn isolation_measures_the_standard_load_beside_each_other_load() {
 }
 
 #[test]
+fn large_pushes_reports_each_size_for_each_node() {
+    let report = run_bench(&TestCluster::get_shared(), "large-pushes --sizes 200000,600000 --pushes 1");
+    for size in [200_000, 600_000] {
+        let medians = &report["values"][format!("median_post_milliseconds of {size} bytes")];
+        assert!(NODES.iter().all(|node_name| medians[node_name].is_number()), "medians={medians}");
+    }
+}
+
+#[test]
 fn churn_creates_and_deletes_every_branch() {
     let report = run_bench(
         &TestCluster::start_private(&[]),

@@ -53,6 +53,7 @@ mod moving_refs;
 mod node_process;
 mod other_clients;
 mod outcomes;
+mod pack_streams;
 mod packed_clones;
 mod packing;
 mod proxied_requests;

@@ -87,7 +87,9 @@ fn push_large_branch(remote: &Remote, index: usize) {
     let blob = add_object(&mut pack, ObjectKind::Blob, &generate_random_bytes(BLOB_SIZE));
     let tree = add_tree(&mut pack, FileMode::FILE, [blob]);
     let (oid, name) = (add_commit(&mut pack, tree, None), format!("refs/heads/{index}"));
-    let report = remote.send_raw_push(EAST_1, "", &[(&name, None, Some(&oid))], &pack.finish_pack().unwrap());
+    // A push with an invalid ref name is not streamed, so the peers download its pack.
+    let updates = [(&*name, None, Some(&*oid)), ("refs/heads/..", None, Some(&*oid))];
+    let report = remote.send_raw_push(EAST_1, "", &updates, &pack.finish_pack().unwrap());
     assert_contains(&report, &format!("ok {name}"));
 }
 

@@ -40,6 +40,8 @@ pub enum Scenario {
     Fleet(fleet::FleetOptions),
     /// Run the standard load beside large pushes, clones and overloads of other repositories
     Isolation(isolation::IsolationOptions),
+    /// Time the POST of pushes from 100 KB to 100 MB through each node
+    LargePushes(crate::scenario::large_pushes::LargePushOptions),
     /// Time each JSON route, long polls, and scoped pushes beside many refs
     Api(api::ApiOptions),
 }

@@ -57,6 +57,7 @@ pub fn run_bench(arguments: BenchArguments) -> anyhow::Result<ExitCode> {
         Scenario::Fetch(options) => scenario::fetch::run_scenario(&run, &options),
         Scenario::Fleet(options) => scenario::fleet::run_scenario(&run, &options),
         Scenario::Isolation(options) => scenario::isolation::run_scenario(&run, &options, &common),
+        Scenario::LargePushes(options) => scenario::large_pushes::run_scenario(&run, &options),
         Scenario::Api(options) => scenario::api::run_scenario(&run, &options),
     };
     // A run that ends early still reports what it measured.

@@ -40,6 +40,8 @@ const GENERATION_KEY: &[u8] = b"generation";
 pub(crate) struct Counters {
     pub forwarded_requests: Counter,
     pub large_message_bytes: Counter,
+    pub streamed_packs: Counter,
+    pub failed_pack_streams: Counter,
     pub fetched_packs: Counter,
     pub fetched_bytes: Counter,
     pub failed_fetches: Counter,

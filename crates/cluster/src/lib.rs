@@ -53,6 +53,7 @@ pub use membership::{
 };
 pub use node::Cluster;
 pub use object_transfer::attachment::MAX_INLINE_PACK_SIZE;
+pub use object_transfer::pack_stream::PackStreams;
 pub use object_transfer::repair::wait_for_index_damage;
 pub use proxy::{Forwarded, Proxy, ProxyHandler, ProxyLimit, UndeclaredWrite};
 pub use recovery::command::RecoveryReport;

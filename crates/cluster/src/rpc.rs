@@ -78,6 +78,15 @@ impl NodeContext {
     ) -> Result<Body, RequestError> {
         let request =
             Request::post(path).body(create_full_body(encode_value(value))).expect("the path is valid");
+        self.post_request(node, request).await
+    }
+
+    /// Like [`Self::post_value`], for any body.
+    pub(crate) async fn post_request(
+        &self,
+        node: NodeId,
+        request: Request<Body>,
+    ) -> Result<Body, RequestError> {
         let response = self.transport.send_request(node, request).await?;
         let status = response.status();
         if status == StatusCode::OK {

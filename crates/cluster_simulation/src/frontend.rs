@@ -171,7 +171,14 @@ async fn execute_call(cluster: &Cluster, call: &Call, origin: Origin) -> Result<
         }
         Request::UpdateRefs(transaction) => {
             let writer = Writer::new(credential, origin.proxied_write);
-            return update_refs(cluster, open_repository().await?, &writer, call, &transaction.updates).await;
+            return update_refs(
+                cluster,
+                open_repository().await?,
+                (writer, credential),
+                call,
+                &transaction.updates,
+            )
+            .await;
         }
         Request::Fetch { oid, .. } => return read_closure(open_repository().await?, parse_oid(oid)).await,
         Request::ReadHistory { ref_name } => {
@@ -205,28 +212,33 @@ async fn read_refs(repository: Repository, patterns: &[String]) -> Result<Refs> 
 async fn update_refs(
     cluster: &Cluster,
     mut repository: Repository,
-    writer: &Writer,
+    (mut writer, credential): (Writer, Credential),
     call: &Call,
     updates: &[Update],
 ) -> Result<Response> {
     repository.check_current()?;
-    let pack = match &call.pack {
-        Some(pack) if call.is_spooled => {
-            repository.confirm_all_refs().await?;
-            let mut file = cluster.context.create_spool_file()?;
-            file.write_all(pack)?;
-            Some(PackData::File(file))
-        }
-        pack => pack.clone().map(PackData::Memory),
-    };
     let parse_update = |Update { name, old_oid, new_oid }: &Update| RefUpdate {
         name: RefName::from_trusted(name),
         old_oid: old_oid.as_ref().map(parse_oid),
         new_oid: new_oid.as_ref().map(parse_oid),
     };
     let updates: Vec<_> = updates.iter().map(parse_update).collect();
+    let pack = match &call.pack {
+        Some(pack) if call.is_spooled => {
+            // The peers pull every other pack.
+            let is_streamed = pack.len() % 2 == 0;
+            match is_streamed.then(|| repository.start_pack_streams(credential, &updates)).flatten() {
+                None => repository.confirm_all_refs().await?,
+                streams => writer.set_pack_streams(streams),
+            }
+            let mut file = cluster.context.create_spool_file()?;
+            file.write_all(pack)?;
+            Some(PackData::File(file))
+        }
+        pack => pack.clone().map(PackData::Memory),
+    };
     let mut errors =
-        repository.update_refs(writer, &updates, true, pack).await?.into_iter().filter_map(Result::err);
+        repository.update_refs(&writer, &updates, true, pack).await?.into_iter().filter_map(Result::err);
     let Some(error) = errors.find(|error| *error != RefError::AtomicFailure) else {
         return Ok(Response::Success);
     };

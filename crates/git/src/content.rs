@@ -36,7 +36,7 @@ impl Content {
         Ok(Self::File(output.into_inner().map_err(io::Error::from)?.get_content().clone()))
     }
 
-    pub(crate) fn get_size(&self) -> u64 {
+    pub fn get_size(&self) -> u64 {
         match self {
             Self::Memory(bytes) => bytes.len() as u64,
             Self::File(content) => content.get_size(),

@@ -101,6 +101,10 @@ impl SpoolContent {
         self.size
     }
 
+    pub fn as_file(&self) -> &File {
+        &self.file
+    }
+
     /// No error has a kind that a parser takes for invalid input.
     pub fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
         if range.end > self.size {

@@ -63,14 +63,14 @@ pub struct IsolationOptions {
 }
 
 /// A root commit with incompressible files.
-struct LargeCommit {
-    ref_name: String,
-    oid: ObjectId,
-    pack: Vec<u8>,
+pub(super) struct LargeCommit {
+    pub ref_name: String,
+    pub oid: ObjectId,
+    pub pack: Vec<u8>,
 }
 
 impl LargeCommit {
-    fn generate_from_seed(seed: u64, index: usize, size: usize) -> Self {
+    pub fn generate_from_seed(seed: u64, index: usize, size: usize) -> Self {
         let (mut random, mut writer) = (create_random(seed, "large", index as u64), create_pack_writer());
         let mut blob = [0; BLOB_SIZE];
         let add_file = |number: usize| {

@@ -7,6 +7,7 @@ mod faults;
 pub mod fetch;
 pub mod fleet;
 pub mod isolation;
+pub mod large_pushes;
 pub mod main_job;
 pub mod race;
 mod timing;

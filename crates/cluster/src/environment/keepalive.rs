@@ -13,7 +13,7 @@ use refquorum_transport::Body;
 use refquorum_transport::body::{BodyError, BodyReader, box_body};
 use tokio::time::timeout;
 
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+pub(crate) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// A transfer fails if it receives nothing, not even a keepalive, for this time.
 pub(crate) const TRANSFER_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 

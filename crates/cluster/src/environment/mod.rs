@@ -19,7 +19,7 @@ use refquorum_transport::{Body, BoxFuture};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-pub(crate) use keepalive::TRANSFER_IDLE_TIMEOUT;
+pub(crate) use keepalive::{KEEPALIVE_INTERVAL, TRANSFER_IDLE_TIMEOUT};
 pub use peer_network::PeerNetwork;
 pub use runtimes::BackgroundRuntime;
 pub(crate) use system::SystemEnvironment;

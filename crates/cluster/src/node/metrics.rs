@@ -71,6 +71,8 @@ impl Collector for ClusterCollector {
             ("peer_fetches", "Packs fetched from peers", counters.fetched_packs.get()),
             ("peer_fetch_bytes", "Size of the packs fetched from peers", counters.fetched_bytes.get()),
             ("peer_fetch_failures", "Failed fetches from peers", counters.failed_fetches.get()),
+            ("streamed_packs", "Packs stored from the streams of peers", counters.streamed_packs.get()),
+            ("pack_stream_failures", "Failed pack streams to peers", counters.failed_pack_streams.get()),
             ("peer_sent_frames", "Protocol messages sent", transport.sent_frames),
             (
                 "peer_sent_bytes",

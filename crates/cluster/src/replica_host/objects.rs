@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::{Event, ReplicaHandle, ReplicaHost};
-use crate::Result;
 use crate::object_transfer::disk_space::{FULL_DISK_RETRY_DELAY, is_storage_full};
 use crate::object_transfer::pushed_pack::PushedPackId;
 use crate::rpc::{Rpc, RpcResult, Service};
+use crate::{PackStreams, Result};
 
 /// Spares a full replica the download of objects that do not fit, unless another replica fails or is slow.
 const SPARE_PULL_DELAY: Duration = Duration::from_millis(500);
@@ -68,17 +68,21 @@ impl Rpc for PullObjects {
 impl ReplicaHost {
     /// Copies the objects that no attachment carries to a majority before their transaction starts, so that the
     /// transaction is undecided, and blocks readers, for a round trip only. `own_copy` returns whether this replica
-    /// has the objects. `spare_nodes` are asked only after [`SPARE_PULL_DELAY`].
+    /// has the objects. `spare_nodes` are asked only after [`SPARE_PULL_DELAY`]. A peer pulls `pushed_pack` unless
+    /// its stream succeeds.
     pub(crate) async fn replicate_objects(
         self: &Arc<Self>,
         handle: &ReplicaHandle,
         wants: Vec<ObjectId>,
         haves: Vec<ObjectId>,
-        pushed_pack_id: Option<PushedPackId>,
+        pushed_pack: Option<(PushedPackId, Option<&PackStreams>)>,
         own_copy: impl Future<Output = bool>,
         spare_nodes: &[NodeId],
     ) -> Result<()> {
-        let pushed_pack_id = pushed_pack_id.filter(|_| self.context.has_version(ClusterVersion::V7));
+        let streams = pushed_pack.and_then(|(_, streams)| streams);
+        let has_streamed_wants = streams.is_some_and(|streams| streams.has_tips(&wants));
+        let pushed_pack_id =
+            pushed_pack.map(|(id, _)| id).filter(|_| self.context.has_version(ClusterVersion::V7));
         let request = PullObjects { repository: handle.id.clone(), wants, haves, pushed_pack_id };
         let peers = self.context.list_responsive_replicas(handle.id.group).into_iter();
         let wait_if_spare = async |node| {
@@ -87,6 +91,15 @@ impl ReplicaHost {
             }
         };
         let pull_objects = async |peer| {
+            let mut request = request.clone();
+            if let Some(streams) = streams
+                && streams.wait_for_outcome(peer).await
+            {
+                if has_streamed_wants {
+                    return Ok(true);
+                }
+                request.pushed_pack_id = None;
+            }
             wait_if_spare(peer).await;
             match self.call_node(peer, request.clone()).await {
                 // The connection may have been lost, and the request is idempotent.
@@ -105,6 +118,10 @@ impl ReplicaHost {
                 )));
             };
             copy_count += usize::from(has_copy);
+        }
+        // The remaining streams continue, and their receivers have begun as early as the others.
+        if has_streamed_wants {
+            return Ok(());
         }
         // A replica that is still fetching at the commit has to delay or proxy its reads of the ref.
         let remaining_count = pulls.len().saturating_sub(spare_nodes.len());

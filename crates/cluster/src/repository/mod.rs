@@ -71,6 +71,11 @@ impl Service for Repositories {
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
         self.intents.add_routes(router);
         self.collector.add_routes(router);
+        router.add_route(
+            crate::object_transfer::pack_stream::PACK_STREAM_PATH,
+            self,
+            Self::serve_pack_stream,
+        );
         router.add_rpc::<catalog::expiry::CheckExpiry>(self);
         router.add_rpc::<catalog::name_check::ListCheckedGroups>(self);
         router.add_rpc::<catalog::nameless::FindCreationNames>(self);

@@ -10,6 +10,8 @@
 //!
 //! A record is a length byte and an encoded value.
 
+mod streamed;
+
 use std::io::{self, BufRead, BufWriter, Write};
 use std::ops::Range;
 use std::path::Path;

@@ -164,7 +164,7 @@ impl<'a> Update<'a> {
     }
 
     /// Checks the commands against the local refs and settings. Returns false if a failure still needs a barrier.
-    async fn check_commands(&mut self) -> Result<bool> {
+    pub(super) async fn check_commands(&mut self) -> Result<bool> {
         loop {
             let registers = self.repository.handle.get_registers();
             let violations =

@@ -2,6 +2,7 @@
 //!
 //! | stage | job |
 //! | --- | --- |
+//! | [`streamed`] | Validates and stores a spooled pack beside its barrier, while the peers receive it. |
 //! | [`admit`] | Rejects malformed and stale commands before their pack is read, and waits for capacity. |
 //! | [`validate`] | Checks the pack and the new values. It has no [`ConfirmedRepository`], so it stores nothing. |
 //! | [`replicate`] | Stores the pack, and copies objects between this replica and a majority. |
@@ -14,6 +15,7 @@ mod large_updates;
 mod policy;
 mod replicate;
 mod scope_limit;
+mod streamed;
 #[cfg(test)]
 mod tests;
 mod validate;
@@ -43,6 +45,8 @@ const MAX_REVALIDATION_COUNT: usize = 4;
 pub struct Writer {
     credential: Credential,
     proxied_write: Option<ProxiedWrite>,
+    /// See [`Self::set_pack_streams`].
+    pack_streams: parking_lot::Mutex<Option<Arc<crate::PackStreams>>>,
     /// See [`Self::set_write_prefixes`].
     limited_prefixes: SmallVec<[Arc<str>; 2]>,
     namespace_prefixes: SmallVec<[Arc<str>; 2]>,
@@ -53,8 +57,15 @@ pub struct Writer {
 impl Writer {
     /// `proxied_write` is the extension of a request that a peer has proxied.
     pub fn new(credential: Credential, proxied_write: Option<ProxiedWrite>) -> Self {
-        let (limited_prefixes, namespace_prefixes) = Default::default();
-        Self { credential, proxied_write, limited_prefixes, namespace_prefixes, is_import: false }
+        let (pack_streams, limited_prefixes, namespace_prefixes) = Default::default();
+        Self {
+            credential,
+            proxied_write,
+            pack_streams,
+            limited_prefixes,
+            namespace_prefixes,
+            is_import: false,
+        }
     }
 }
 
@@ -173,9 +184,11 @@ impl Repository {
 
 impl Update<'_> {
     async fn run_stages(&mut self, pack: Option<PackData>) -> Result<()> {
-        let permits = self.admit_commands(!matches!(pack, Some(PackData::File(_)))).await?;
-        let confirmed = &self.repository.confirm_write(self.writer.credential).await?;
+        let is_small = !matches!(pack, Some(PackData::File(_)));
         let scope = if pack.is_some() { SearchScope::AllSeats } else { SearchScope::Majority };
+        let pack = self.ingest_streamed_pack(pack).await?;
+        let permits = self.admit_commands(is_small).await?;
+        let confirmed = &self.repository.confirm_write(self.writer.credential).await?;
         if let Some(data) = pack.filter(|_| !self.commands.is_empty())
             && !self.ingest_inline_pack(confirmed, &data).await?
         {
