@@ -36,6 +36,8 @@ pub(crate) struct Pending {
     /// For each peer that reported a vote in a barrier reply, that peer's sequence of the vote.
     pub reported_sequences: [Option<Sequence>; SEAT_COUNT],
     pub is_committed: bool,
+    /// An Accept that is not relayed has arrived, so the vote needs no verification.
+    pub has_original_accept: bool,
     /// The vote or the application waits for objects.
     pub lacks_objects: bool,
     /// The vote or the application waits for disk space.
@@ -102,6 +104,7 @@ impl PendingTable {
                 open_accept: None,
                 reported_sequences: [None; SEAT_COUNT],
                 is_committed: false,
+                has_original_accept: false,
                 lacks_objects: false,
                 lacks_space: false,
                 stalled_at: None,
@@ -133,6 +136,11 @@ impl PendingTable {
     pub fn remove_vote(&mut self, id: TransactionId) -> bool {
         let vote = self.by_id.get_mut(&id).and_then(|pending| pending.vote.take());
         vote.is_some_and(|(_, sequence)| self.ids_by_vote_sequence.remove(&sequence).is_some())
+    }
+
+    /// Returns whether this replica has voted for a write of exactly `name`.
+    pub fn has_vote_for_name(&self, name: &RefName) -> bool {
+        self.ids_by_name.get_keys(name).iter().any(|id| self.by_id[id].get_vote_sequence().is_some())
     }
 
     pub fn collect_overlapping_votes(&self, names: &[RefName]) -> Vec<Vote> {

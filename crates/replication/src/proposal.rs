@@ -15,6 +15,7 @@ use crate::{Ballot, Priority, Registers, Timestamp, Transaction, TransactionId, 
 /// Increases in order of arrival.
 pub(crate) type ProposalId = u64;
 
+#[expect(clippy::large_enum_variant, reason = "each proposal is boxed, and most are updates")]
 pub(crate) enum Goal<T> {
     /// Commit a caller's commands. `has_barrier` is set once a read has made a rejection final.
     Update { token: T, request: UpdateRequest, has_barrier: bool },
@@ -66,6 +67,10 @@ pub(crate) struct Proposal<T> {
     pub phase: Phase,
     /// The proposal's own transaction, from its first Accept or its delegation until it is superseded.
     pub transaction: Option<Arc<Transaction>>,
+    /// The own transaction that is known to have three endorsements.
+    pub confirmed_id: Option<TransactionId>,
+    /// Set when an update ends for lack of endorsements. Its caller gets the outcome of this transaction's settlement.
+    pub withdrawn_transaction: Option<Arc<Transaction>>,
     /// Set by the change of the registers that supersedes `transaction`.
     pub resolution: Option<Resolution>,
     /// The outcome of the transaction of [`Goal::Settle`], if a recent commit has shown it.
@@ -105,6 +110,13 @@ impl<T> Proposal<T> {
         match self.goal {
             Goal::Settle(..) => self.settled_resolution = Some(resolution),
             _ => self.resolution = Some(resolution),
+        }
+    }
+
+    pub fn get_request(&self) -> Option<&UpdateRequest> {
+        match &self.goal {
+            Goal::Update { request, .. } => Some(request),
+            _ => None,
         }
     }
 

@@ -23,7 +23,9 @@ pub(crate) fn sum_name_weights<'a>(names: impl IntoIterator<Item = &'a RefName>)
 impl Transaction {
     pub fn compute_weight(&self) -> usize {
         let write_weights = self.writes.iter().map(|write| compute_weight(&write.name, write.value.as_ref()));
-        write_weights.sum::<usize>() + sum_name_weights(self.read_set.iter().map(|(name, _)| name))
+        write_weights.sum::<usize>()
+            + sum_name_weights(self.read_set.iter().map(|(name, _)| name))
+            + size_of_val(&self.attached_oids[..]) / BYTES_PER_WEIGHT
     }
 }
 
@@ -45,6 +47,7 @@ impl Message {
                 let vote_weights = promise.votes.iter().map(|vote| vote.transaction.compute_weight());
                 sum_name_weights(promise.versions.iter().map(|(name, ..)| name)) + vote_weights.sum::<usize>()
             }
+            Self::Unconfirmed(message) => message.submission.get_transaction().compute_weight(),
             Self::Accept { vote, .. } => vote.transaction.compute_weight(),
             Self::Delegate { transaction, .. } | Self::OutcomeQuery { transaction, .. } => {
                 transaction.compute_weight()
@@ -64,6 +67,9 @@ impl Message {
             | Self::Barrier(_)
             | Self::Outcome { .. }
             | Self::Diverged(_)
+            | Self::Endorsements(_)
+            | Self::Objection { .. }
+            | Self::Confirmation { .. }
             | Self::Loading => 0,
         }
     }

@@ -1,21 +1,33 @@
 //! The [`Host`] of a simulated node. It queues the replica's effects for the event loop.
 
-use std::cell::RefCell;
-use std::rc::Rc;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
 use refquorum_replication::{
-    BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence, Timestamp,
-    UpdateOutcome, Value,
+    BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence, Timestamp, Transaction,
+    TransactionId, Unconfirmed, UpdateOutcome, Value,
 };
 use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId, RefName};
 
 use crate::disk::{Disk, Entry};
+use crate::endorsements::{Conditions, Invalidations};
 use crate::full_disks::FreeSpace;
 use crate::objects::{ObjectSet, build_object_set};
 use crate::{Envelope, NODE_COUNT, OperationId, Random};
+
+/// Low enough that some schedules reach it.
+const MAX_RESERVATION_COUNT: usize = 12;
+
+#[derive(Debug)]
+pub(crate) struct Reservation {
+    pub conditions: Conditions,
+    pinned_objects: Rc<Cell<ObjectSet>>,
+}
 
 pub(crate) enum Effect {
     Send(Envelope),
@@ -24,8 +36,13 @@ pub(crate) enum Effect {
     },
     /// The replica has voted without the new or the replaced values of a transaction.
     VoteWithoutObjects,
+    /// The replica has voted for attached objects, and has neither received their attachment nor verified them.
+    VoteWithoutVerification,
     Sync(LogPosition),
     Fetch(FetchRequest),
+    Verify(TransactionId),
+    PinPrerequisites(OperationId),
+    Store(TransactionId, Bytes, Reservation),
     CompleteRead(OperationId, Result<Registers, ReadError>),
     CompleteUpdate(OperationId, UpdateOutcome),
 }
@@ -42,10 +59,15 @@ pub(crate) struct Machine {
     pub has_large_message: [bool; NODE_COUNT],
     /// Set during a collection: the objects that were pinned, stored or touched since it began.
     pub touched_objects: Option<ObjectSet>,
+    /// The transactions whose attachment the node has received, or whose objects it has verified.
+    pub verified_ids: BTreeSet<TransactionId>,
     pub effects: Vec<Effect>,
     pub free_space: FreeSpace,
     /// The epoch that began with the last reboot on an intact disk.
     pub reboot_epoch: Option<Epoch>,
+    pub invalidations: Invalidations,
+    /// The pinned objects of each [`Reservation`].
+    pub reservations: Vec<Weak<Cell<ObjectSet>>>,
 }
 
 impl Machine {
@@ -82,6 +104,7 @@ impl SimulatedHost {
 impl Host for SimulatedHost {
     type ReadToken = OperationId;
     type UpdateToken = OperationId;
+    type Reservation = Reservation;
 
     fn get_time(&self) -> Timestamp {
         self.machine.borrow().local_time
@@ -123,6 +146,34 @@ impl Host for SimulatedHost {
         }
     }
 
+    fn reserve_memory(&mut self, message: &Unconfirmed) -> Option<Reservation> {
+        let reservations = &mut self.machine.borrow_mut().reservations;
+        reservations.retain(|reservation| reservation.strong_count() > 0);
+        (reservations.len() < MAX_RESERVATION_COUNT).then(|| {
+            let pinned_objects = Rc::default();
+            reservations.push(Rc::downgrade(&pinned_objects));
+            Reservation { conditions: Conditions::decode_bytes(&message.conditions), pinned_objects }
+        })
+    }
+
+    fn check_conditions(&mut self, reservation: &mut Reservation) -> bool {
+        let Conditions { operation_id, token, erasure_count, prerequisites } = reservation.conditions;
+        let mut machine = self.machine.borrow_mut();
+        let are_satisfied = machine.invalidations.revocation_count <= token
+            && machine.invalidations.erasure_count <= erasure_count
+            && prerequisites & !machine.disk.current.objects == 0;
+        if are_satisfied {
+            machine.record_touch(prerequisites);
+            reservation.pinned_objects.set(prerequisites);
+            machine.effects.push(Effect::PinPrerequisites(operation_id));
+        }
+        are_satisfied
+    }
+
+    fn store_attachment(&mut self, id: TransactionId, attachment: Bytes, reservation: Reservation) {
+        self.queue_effect(Effect::Store(id, attachment, reservation));
+    }
+
     fn is_sending_large_message(&self, peer: NodeId) -> bool {
         self.machine.borrow().has_large_message[peer.0 as usize]
     }
@@ -140,6 +191,13 @@ impl Host for SimulatedHost {
                     let old_oids =
                         names.filter_map(|name| machine.disk.current.registers.get(name)?.register.get_oid());
                     required_objects |= build_object_set(old_oids.chain(vote.transaction.collect_oids()));
+                    let id = vote.transaction.id;
+                    if !vote.transaction.attached_oids.is_empty()
+                        && id.proposer != self.ballot_clock.get_proposer()
+                        && !machine.verified_ids.contains(&id)
+                    {
+                        machine.effects.push(Effect::VoteWithoutVerification);
+                    }
                 }
                 _ => {}
             }
@@ -190,6 +248,10 @@ impl Host for SimulatedHost {
 
     fn fetch_objects(&mut self, request: FetchRequest) {
         self.queue_effect(Effect::Fetch(request));
+    }
+
+    fn verify_objects(&mut self, transaction: Arc<Transaction>) {
+        self.queue_effect(Effect::Verify(transaction.id));
     }
 
     fn complete_read(&mut self, token: OperationId, result: Result<Registers, ReadError>) {

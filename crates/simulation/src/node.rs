@@ -6,7 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
-use refquorum_replication::{BallotClock, FetchKind, FetchRequest, Replica, Sequence, Timestamp};
+use refquorum_replication::{
+    BallotClock, FetchKind, FetchRequest, Replica, Sequence, Timestamp, TransactionId,
+};
 use refquorum_types::{LogPosition, NodeId};
 
 use crate::disk::{Disk, Image};
@@ -71,9 +73,12 @@ impl Node {
             round_trips: [None; NODE_COUNT],
             has_large_message: [false; NODE_COUNT],
             touched_objects: None,
+            verified_ids: Default::default(),
             effects: Vec::new(),
             free_space: FreeSpace::Objects,
             reboot_epoch: None,
+            invalidations: Default::default(),
+            reservations: Vec::new(),
         };
         Self {
             machine: Rc::new(RefCell::new(machine)),
@@ -115,7 +120,10 @@ impl Node {
     }
 
     pub fn collect_pinned_objects(&self) -> ObjectSet {
-        self.process.iter().flat_map(|process| process.pins.values()).fold(0, |all, objects| all | objects)
+        let machine = self.machine.borrow();
+        let reserved = machine.reservations.iter().filter_map(|objects| Some(objects.upgrade()?.get()));
+        let pinned = self.process.iter().flat_map(|process| process.pins.values().copied());
+        pinned.chain(reserved).fold(0, |all, objects| all | objects)
     }
 }
 
@@ -196,10 +204,25 @@ impl Simulation {
             Effect::VoteWithoutObjects => {
                 self.checker.report_violation(format!("closure: n{node} votes without objects"))
             }
+            Effect::VoteWithoutVerification => {
+                self.checker.report_violation(format!("closure: n{node} votes without a verification"))
+            }
+            Effect::Verify(id) => {
+                let delay = self.sample_delay(self.scenario.sync_latency / 4);
+                self.schedule_event(delay, node, Event::VerificationEnd(id));
+            }
             Effect::Sync(position) => self.schedule_sync(node, position),
             Effect::Fetch(request) => {
                 let delay = self.sample_delay(2 * self.scenario.latencies[node][request.source.0 as usize]);
                 self.schedule_event(delay, node, Event::FetchTransfer(request));
+            }
+            Effect::PinPrerequisites(id) => {
+                let stored_objects = self.nodes[node].machine.borrow().disk.current.objects;
+                self.checker.endorsements.record_pin(node, id, stored_objects);
+            }
+            Effect::Store(id, attachment, reservation) => {
+                let delay = self.sample_delay(self.scenario.sync_latency / 8);
+                self.schedule_event(delay, node, Event::Store(id, attachment, Box::new(reservation)));
             }
             Effect::CompleteRead(id, result) => {
                 trace!(self, "n{node} ends read {id}: {:?}", result.as_ref().err());
@@ -257,6 +280,13 @@ impl Simulation {
             objects &= self.random.random::<ObjectSet>();
         }
         self.nodes[node].pin_objects(owner, self.graph.compute_closure(objects));
+    }
+
+    /// A verification fails as often as a fetch.
+    pub(crate) fn finish_verification(&mut self, node: usize, id: TransactionId) {
+        let is_intact = !self.random.random_bool(self.scenario.fetch_failure_probability);
+        self.nodes[node].machine.borrow_mut().verified_ids.extend(is_intact.then_some(id));
+        self.call_replica(node, |replica| replica.handle_verification_end(id, is_intact));
     }
 
     pub(crate) fn handle_fetch_transfer(&mut self, node: usize, request: FetchRequest) {

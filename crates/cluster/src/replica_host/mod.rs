@@ -3,6 +3,7 @@
 #[cfg(test)]
 mod attachment_tests;
 mod driver;
+pub(crate) mod endorsements;
 pub(crate) mod frames;
 mod host;
 pub(crate) mod incomplete_replicas;
@@ -17,6 +18,7 @@ pub(crate) mod register_space;
 pub(crate) mod revocation;
 mod table;
 mod timers;
+mod verification;
 
 use std::io;
 use std::sync::Arc;
