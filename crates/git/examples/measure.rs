@@ -3,6 +3,7 @@
 //! - `measure push DEPTH...`: small pushes, for each delta depth limit.
 //! - `measure monorepo OUTPUT_DIRECTORY`: fetches from 20,000 branches. Writes the pack and refs for stock Git.
 //! - `measure import PACK_FILE [TIP_OID]`: validates a pack file, then fetches `TIP_OID` from it.
+//! - `measure packs PACK_FILE...`: validates each pack file, which may be thin, on top of the earlier ones.
 
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
@@ -302,11 +303,32 @@ fn measure_import(pack_path: &str, tip: Option<&str>) -> Result<()> {
     Ok(())
 }
 
+fn measure_packs(pack_paths: &[&str]) -> Result<()> {
+    let source = MemorySource::new(FORMAT);
+    for pack_path in pack_paths {
+        let (data, cache) =
+            (PackData::Memory(std::fs::read(pack_path)?.into()), ObjectCache::new(CACHE_SIZE));
+        let (slow_source, start) = (SlowSource(&source), Instant::now());
+        let pack =
+            index_pack(data, &ObjectReader::new(&slow_source, &cache, CacheKey(1)), &Limits::default())?;
+        let PackManifest { entries, prerequisites } = &pack.manifest;
+        println!(
+            "{pack_path}: {:.2?}, {} objects, {} prerequisites",
+            start.elapsed(),
+            entries.len(),
+            prerequisites.len()
+        );
+        source.insert_pack(&pack)?;
+    }
+    Ok(())
+}
+
 fn main() -> Result<()> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["push", ref depths @ ..] => measure_pushes(depths),
         ["monorepo", output_directory] => measure_monorepo(output_directory),
+        ["packs", ref pack_paths @ ..] => measure_packs(pack_paths),
         ["import", pack_path, ref tip @ ..] => measure_import(pack_path, tip.first().copied()),
         _ => Err(Error::InvalidRequest(
             "expected push DEPTH..., monorepo OUTPUT_DIRECTORY or import PACK_FILE [TIP_OID]".into(),

@@ -23,6 +23,8 @@ const MAX_PAIRED_PARENT_COUNT: usize = 4;
 /// Above these counts, pairing trees for the depth check costs more than reading the stored subtrees.
 const MAX_PAIRED_OBJECT_COUNT: usize = 10_000;
 const MAX_PAIRED_ROOT_COUNT: usize = 64;
+/// Pairing ends once it has read this many new trees without a result, and one more for each unchecked object.
+const MIN_UNPRODUCTIVE_TREE_COUNT: usize = 1024;
 
 /// The lookup and the read of an entry take as long as inflating this many bytes.
 const READ_COST: u64 = 4096;
@@ -149,9 +151,10 @@ fn check_links(
     external_bases.retain(|oid, _| !implied_objects.contains_key(oid));
     // Even where a lookup would cost less, a prerequisite that no parent implies costs the push a round trip.
     if !open_links.is_empty() || !external_bases.is_empty() {
-        let mut queued_trees = OidSet::default();
+        let (mut queued_trees, mut unproductive_count) = (OidSet::default(), 0);
         for root_trees in pair_root_trees(&reader, entries, external_trees.clone())? {
-            if open_links.is_empty() && external_bases.is_empty() {
+            let (unchecked_count, tree_count) = (open_links.len() + external_bases.len(), queued_trees.len());
+            if unchecked_count == 0 || unproductive_count > MIN_UNPRODUCTIVE_TREE_COUNT + unchecked_count {
                 break;
             }
             visit_replaced_trees(&reader, &overlay, root_trees, &mut queued_trees, |_, (oid, kind)| {
@@ -161,6 +164,9 @@ fn check_links(
                 external_bases.remove(&oid);
                 !open_links.is_empty() || !external_bases.is_empty()
             })?;
+            if open_links.len() + external_bases.len() == unchecked_count {
+                unproductive_count += queued_trees.len() - tree_count;
+            }
         }
     }
     for (oid, kind) in open_links.extract_if(|_, _| true) {
@@ -186,6 +192,7 @@ fn check_links(
 
 /// Pairs the tree of each new commit with the trees of the nearest external commits behind its parents.
 /// `external_trees` starts as the trees of the external parents, and is extended to the new commits.
+/// The commits without children come first, because they replace almost every tree that their ancestors replace.
 fn pair_root_trees(
     reader: &ObjectReader<'_>,
     entries: &EntryList,
@@ -204,17 +211,20 @@ fn pair_root_trees(
             })?;
         }
     }
-    let mut pairs = Vec::new();
+    let (mut tip_pairs, mut other_pairs) = (Vec::new(), Vec::new());
     let mut pending: Vec<_> = external_trees.keys().copied().collect();
     while let Some(parent) = pending.pop() {
         let old_tree = external_trees[&parent];
         for (child, new_tree) in children.remove(&parent).unwrap_or_default() {
+            let is_new_tip = !children.contains_key(&child) && !external_trees.contains_key(&child);
+            let pairs = if is_new_tip { &mut tip_pairs } else { &mut other_pairs };
             pairs.push((new_tree, old_tree));
             external_trees.entry(child).or_insert(old_tree);
             pending.push(child);
         }
     }
-    Ok(pairs)
+    tip_pairs.append(&mut other_pairs);
+    Ok(tip_pairs)
 }
 
 /// Visits the links of the stored trees at the paths where the pack has new trees, below `root_trees`, a new

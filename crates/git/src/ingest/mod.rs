@@ -11,6 +11,7 @@ mod fsck;
 mod gitmodules;
 mod resolve;
 mod scan;
+mod stored_base;
 mod submodule_url;
 mod table;
 mod tree_depth;

@@ -16,6 +16,7 @@ use super::Limits;
 use super::content_stack::ContentStack;
 use super::fsck::check_object;
 use super::scan::{ScannedDelta, ScannedPack, check_object_size};
+use super::stored_base::read_stored_base;
 use super::table::{MAX_IMPLIED_OBJECT_COUNT, PackTable};
 use crate::cache::CachedObject;
 use crate::content::{Appendix, Content};
@@ -198,7 +199,7 @@ impl Resolver<'_> {
                 let Some(entry) = self.reader.source.find_entry(oid)? else { return Ok(None) };
                 self.count_inflated_size(entry.header.size)?;
                 if entry.header.size <= MAX_BUFFERED_OBJECT_SIZE {
-                    split_cached(self.reader.resolve_uncached_entry(&entry)?)
+                    split_cached(read_stored_base(self.reader, &entry)?)
                 } else {
                     (
                         entry.header.kind,

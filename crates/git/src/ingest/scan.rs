@@ -24,6 +24,8 @@ pub(crate) const BYTES_PER_ENTRY: usize = 208;
 /// A header byte and an empty zlib stream.
 const MIN_ENTRY_SIZE: u64 = 9;
 const MAX_STREAM_OVERHEAD: u64 = 64 << 10;
+/// From this size on, the checksum takes several times as long as the start of a thread.
+const MIN_PARALLEL_CHECKSUM_SIZE: u64 = 512 << 10;
 
 pub(super) struct ScannedDelta {
     pub(super) entry_offset: u64,
@@ -83,11 +85,7 @@ pub(super) fn check_object_size(kind: ObjectKind, size: u64, limits: &Limits) ->
     }
 }
 
-/// Verifies the trailer and returns its offset.
-fn verify_checksum(pack: &Content, format: ObjectFormat) -> Result<u64> {
-    let trailer_offset = pack.get_size().checked_sub(format.to_hash_kind().len_in_bytes() as u64);
-    let trailer_offset = trailer_offset
-        .ok_or_else(|| Error::InvalidPack(format!("truncated at {} bytes", pack.get_size())))?;
+fn verify_checksum(pack: &Content, format: ObjectFormat, trailer_offset: u64) -> Result<()> {
     let mut hasher = Hasher::new(format);
     pack.visit_chunks(0..trailer_offset, |chunk| {
         hasher.update(chunk);
@@ -99,7 +97,7 @@ fn verify_checksum(pack: &Content, format: ObjectFormat) -> Result<u64> {
             format.as_str()
         )));
     }
-    Ok(trailer_offset)
+    Ok(())
 }
 
 pub(super) fn scan_pack(
@@ -108,7 +106,27 @@ pub(super) fn scan_pack(
     limits: &Limits,
 ) -> Result<(PackTable, ScannedPack)> {
     let format = reader.get_object_format();
-    let trailer_offset = verify_checksum(pack, format)?;
+    let trailer_offset = pack.get_size().checked_sub(format.to_hash_kind().len_in_bytes() as u64);
+    let trailer_offset = trailer_offset
+        .ok_or_else(|| Error::InvalidPack(format!("truncated at {} bytes", pack.get_size())))?;
+    let verify_checksum = || verify_checksum(pack, format, trailer_offset);
+    let scan_entries = || scan_entries(pack, trailer_offset, reader, limits);
+    if trailer_offset < MIN_PARALLEL_CHECKSUM_SIZE || limits.thread_count == 1 {
+        return verify_checksum().and_then(|()| scan_entries());
+    }
+    std::thread::scope(|scope| {
+        let (verification, result) = (scope.spawn(verify_checksum), scan_entries());
+        verification.join().expect("the checksum thread panicked").and(result)
+    })
+}
+
+fn scan_entries(
+    pack: &Content,
+    trailer_offset: u64,
+    reader: &ObjectReader<'_>,
+    limits: &Limits,
+) -> Result<(PackTable, ScannedPack)> {
+    let format = reader.get_object_format();
     let mut input =
         PackInput { input: pack.open_range(0..trailer_offset), offset: 0, crc: crc32fast::Hasher::new() };
     let object_count = read_pack_header(&mut input)?;

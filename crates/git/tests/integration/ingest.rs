@@ -340,3 +340,50 @@ fn validates_a_history_with_lookups_in_proportion_to_its_length() {
     let lookup_count = repository.take_lookup_count();
     assert!(lookup_count < 500, "lookup_count={lookup_count}");
 }
+
+#[test]
+fn reads_few_trees_of_a_long_history_for_its_external_links() {
+    const COMMIT_COUNT: usize = 5000;
+    let repository = Repository { cache: ObjectCache::new(100), ..Repository::new(SHA1) };
+    let (root, _) = repository.commit_files(None, &[("directory/unchanged", "implied")]);
+    let unrelated_blob = repository.source.insert_object(ObjectKind::Blob, b"unrelated").unwrap();
+    let implied_blob = compute_oid(ObjectKind::Blob, b"implied");
+    // Only the last commit links to the blob. Without a cache, each earlier one costs a lookup if it is compared.
+    for (blob, expected_count, max_lookup_count) in
+        [(implied_blob, 1, 20), (unrelated_blob, 2, COMMIT_COUNT / 2)]
+    {
+        let mut writer = PackWriter::new(SHA1);
+        let mut add_object = |kind, data: &[u8]| {
+            writer.add_object(kind, data);
+            compute_oid(kind, data)
+        };
+        let empty_blob = add_object(ObjectKind::Blob, b"");
+        let directory = add_object(ObjectKind::Tree, &create_tree(&[(FileMode::FILE, "moved", blob)]));
+        (1..=COMMIT_COUNT).fold(root, |parent, number| {
+            let tree = match number {
+                COMMIT_COUNT => create_tree(&[(FileMode::TREE, "directory", directory)]),
+                _ => create_tree(&[(FileMode::FILE, &number.to_string(), empty_blob)]),
+            };
+            let tree = add_object(ObjectKind::Tree, &tree);
+            let commit =
+                format!("tree {tree}\nparent {parent}\nauthor A <a> 1 +0000\ncommitter A <a> 1 +0000\n\n");
+            add_object(ObjectKind::Commit, commit.as_bytes())
+        });
+        repository.take_lookup_count();
+        let pack = repository.validate_pack(writer.finish_pack().unwrap()).unwrap();
+        let lookup_count = repository.take_lookup_count();
+        assert_eq!(pack.manifest.prerequisites.len(), expected_count);
+        assert!(lookup_count < max_lookup_count, "lookup_count={lookup_count}");
+    }
+}
+
+#[test]
+fn reports_the_checksum_of_a_large_pack_before_its_other_defects() {
+    let pack = create_pack(&[(ObjectKind::Blob, &(0..1 << 20).map(|_| rand::random()).collect::<Vec<u8>>())]);
+    for index in [12, pack.len() - 1] {
+        let mut damaged_pack = pack.clone();
+        damaged_pack[index] ^= 1;
+        let error = Repository::new(SHA1).validate_pack(damaged_pack).err().unwrap();
+        assert!(error.to_string().contains("the trailer is not"), "index={index}, error={error}");
+    }
+}
