@@ -14,7 +14,7 @@ use crate::StorageOptions;
 const RESERVE_DIVISOR: u64 = 8;
 /// The watermark is at least this fraction of the file system above the reserve.
 const WATERMARK_DIVISOR: u64 = 20;
-/// A measurement is reused for this long, and for writes of this many bytes.
+/// A measurement above the watermark is reused for this long, and for writes of this many bytes.
 const MAX_MEASUREMENT_AGE: Duration = Duration::from_millis(100);
 const MAX_UNMEASURED_BYTES: u64 = 1 << 20;
 const MIN_LOG_BUDGET_BYTES: u64 = 16 << 20;
@@ -145,6 +145,8 @@ impl SpaceMonitor {
         measurement.charged_bytes += byte_count;
         if measurement.charged_bytes > MAX_UNMEASURED_BYTES
             || measurement.time.elapsed() > MAX_MEASUREMENT_AGE
+            // A temporary file that has been deleted since must not cause a refusal.
+            || !measurement.space.has_room(byte_count, SpaceUse::Cache)
         {
             *measurement = Measurement { charged_bytes: byte_count, ..Measurement::new(&self.options) };
         }

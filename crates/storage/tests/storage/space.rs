@@ -120,3 +120,15 @@ fn holds_the_size_limit_against_logged_duplicates_of_packed_objects() {
         assert_eq!(get_stored_bytes(), limit, "blob_size={blob_size}");
     }
 }
+
+#[test]
+fn admits_a_pack_as_soon_as_space_is_free_again() {
+    let (mut fixture, available_bytes) = (Fixture::new(), Arc::new(AtomicU64::new(64 * MIB)));
+    let measured_bytes = available_bytes.clone();
+    fixture.options.measure_space = Arc::new(move |_| Ok((measured_bytes.load(Ordering::SeqCst), 64 * MIB)));
+    let (storage, pack) = (fixture.open_storage(), build_pack(0, 9));
+    available_bytes.store(MIB, Ordering::SeqCst);
+    wait_until("the space is measured", || storage.get_disk_space().available_bytes == MIB);
+    available_bytes.store(64 * MIB, Ordering::SeqCst);
+    storage.open_objects(&REPOSITORY).insert_pushed_pack(pack, None).unwrap();
+}
