@@ -66,8 +66,17 @@ pub(crate) async fn start_node_with_network<N: PeerNetwork + 'static>(
     config: NodeConfig,
     create_network: impl FnOnce(Transport) -> N,
 ) -> Arc<Cluster> {
+    start_node_with_timeout(config, None, create_network).await
+}
+
+pub(crate) async fn start_node_with_timeout<N: PeerNetwork + 'static>(
+    config: NodeConfig,
+    silence_timeout: Option<Duration>,
+    create_network: impl FnOnce(Transport) -> N,
+) -> Arc<Cluster> {
     let credentials = read_credentials(&config).unwrap();
-    let options = TransportOptions::new(&config.name, config.peer_network.listen_address, credentials);
+    let mut options = TransportOptions::new(&config.name, config.peer_network.listen_address, credentials);
+    options.silence_timeout = silence_timeout.unwrap_or(options.silence_timeout);
     let network = create_network(Transport::bind_listener(options).await.unwrap());
     let environment = SystemEnvironment::start_threads(1).unwrap();
     Cluster::start_in_environment(config, Arc::new(environment), Arc::new(network)).await.unwrap()

@@ -25,6 +25,8 @@ use crate::{Credential, Error, Repositories, Repository, Result};
 
 /// The values of more refs do not fit into one message of a stream.
 const MAX_STREAMED_UPDATE_COUNT: usize = 2048;
+/// With this hop count, a lagging replica waits for its catch-up. See [`Repository::waits_while_lagging`].
+const RECEIVER_HOP_COUNT: u8 = 2;
 
 impl Writer {
     /// Sets the streams of the next update's spooled pack, which then needs no [`Repository::confirm_all_refs`].
@@ -213,7 +215,8 @@ impl Repositories {
             credential = credential.with_expiry_rule(self.context.require_fresh_clocks());
         }
         // Each opening needs a new barrier.
-        let repository = self.open_repository(&name, 1).await?.confirm_write(credential).await?;
+        let repository =
+            self.open_repository(&name, RECEIVER_HOP_COUNT).await?.confirm_write(credential).await?;
         match repository.get_id() == id && repository.get_local_root() == root {
             true => Ok(()),
             false => Err(format!("the sender of a pack stream has an outdated root of {name}").into()),
