@@ -26,6 +26,8 @@ const MAX_WAITING_COUNT: usize = 32;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
 /// A reservation grows by this and a sixteenth more than it needs, so that few charges take the lock.
 const MIN_GROWTH_SIZE: u64 = 8 << 10;
+const HEADROOM_DIVISOR: u64 = 3072;
+const MIN_HEADROOM_SIZE: u64 = 1 << 20;
 /// An object is in memory with its base, its delta, a compressed copy and its parsed links.
 const BUFFERS_PER_OBJECT: u64 = 6;
 /// A read of a delta then takes at most half of what large tasks may use.
@@ -196,6 +198,12 @@ impl Reservation {
             .inspect_err(|_| _ = self.charged_size.fetch_sub(byte_count as u64, Relaxed))
     }
 
+    /// Takes a share of the budget for later charges, which cannot fail as long as they fit into it.
+    pub(crate) fn reserve_headroom(&self) -> Result<()> {
+        let headroom = (self.budget.capacity / HEADROOM_DIVISOR).max(MIN_HEADROOM_SIZE);
+        self.grow_share(self.charged_size.load(Relaxed) + headroom, false)
+    }
+
     /// Charges bytes whose lifetime a client controls.
     pub fn charge_transfer_bytes(&self, byte_count: usize) -> Result<()> {
         if self.charged_size.load(Relaxed) + byte_count as u64 > Self::MAX_SHORT_TRANSFER_SIZE {
@@ -232,6 +240,12 @@ impl Reservation {
     /// Holds `permit` while the task is small, so that the tasks that wait for it do not wait for a large one.
     pub fn hold_while_small(&self, permit: impl Send + 'static) {
         self.state.lock().small_task_permit = Some(Box::new(permit));
+    }
+
+    /// Holds `permit` for as long as the permit of [`Self::hold_while_small`].
+    pub fn add_small_task_permit(&self, permit: impl Send + 'static) {
+        let held_permit = &mut self.state.lock().small_task_permit;
+        *held_permit = held_permit.take().map(|other| Box::new((other, permit)) as _);
     }
 
     fn grow_share(&self, size: u64, is_long_lived: bool) -> Result<()> {
