@@ -160,6 +160,7 @@ mod tests {
                 read_set: Vec::new(),
                 removes_descendants: false,
                 attached_oids: Vec::new(),
+                actor: None,
             });
             let ballot = Ballot { epoch: Epoch(1), round: 1, proposer: 0 };
             let votes = vec![Vote { ballot, transaction, accept_time: None }];
