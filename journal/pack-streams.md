@@ -57,6 +57,11 @@ and the [checksum runs beside the scan](validation-cost.md).
 The first run before and the last one after waited 35 s for their host's cores. The interference is the same within the noise: streams have their own
 connections, and keep the [paced writeback](push-interference.md).
 
+## Review
+
+A second model revoked tokens, changed, erased and deleted repositories, and stopped nodes during stalled uploads. A peer's shutdown waited its full 20 s
+for a stream, whose duration a client of another node controls. The shutdown now ends the incomplete streams first.
+
 ## What remains
 
 A node without a seat receives the whole upload before it forwards it, and the validation starts only at the last byte.

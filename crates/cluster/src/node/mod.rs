@@ -124,6 +124,7 @@ impl Cluster {
 
     /// Refuses new requests of peers, and waits until those in progress have their responses.
     pub async fn drain_peer_requests(&self) {
+        self.transfer.cancel_incoming_streams();
         self.context.transport.drain_connections().await;
     }
 

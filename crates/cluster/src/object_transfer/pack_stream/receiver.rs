@@ -1,4 +1,4 @@
-//! A peer's side. A stream holds no thread while it waits, and an erasure ends it.
+//! A peer's side. A stream holds no thread while it waits, and an erasure or a shutdown ends it.
 
 use std::io::{self, Write};
 use std::sync::{Arc, Weak};
@@ -37,11 +37,16 @@ pub(crate) struct IncomingStreams {
     by_id: Mutex<HashMap<StreamId, StreamEntry>>,
     /// Has one permit for each byte that streams may still take.
     capacity: Arc<Semaphore>,
+    is_cancelled: watch::Sender<bool>,
 }
 
 impl Default for IncomingStreams {
     fn default() -> Self {
-        Self { by_id: Mutex::default(), capacity: Arc::new(Semaphore::new(MAX_TOTAL_SIZE)) }
+        Self {
+            by_id: Mutex::default(),
+            capacity: Arc::new(Semaphore::new(MAX_TOTAL_SIZE)),
+            is_cancelled: watch::Sender::default(),
+        }
     }
 }
 
@@ -171,6 +176,11 @@ pub(crate) struct ConfirmedStream {
 }
 
 impl ObjectTransfer {
+    /// Fails the incomplete incoming streams and all later ones, because clients of other nodes control their duration.
+    pub(crate) fn cancel_incoming_streams(&self) {
+        self.incoming_streams.is_cancelled.send_replace(true);
+    }
+
     /// Reads the rest of a stream. `confirm_conditions` must run a barrier that begins after its call.
     pub(crate) async fn receive_pack_stream<F: Future<Output = RpcResult<()>>>(
         &self,
@@ -230,8 +240,10 @@ impl ObjectTransfer {
             check_erasure_count()?;
             RpcResult::Ok((end, sections))
         };
+        let mut is_cancelled = self.incoming_streams.is_cancelled.subscribe();
         let (end, sections) = tokio::select! {
             biased;
+            _ = is_cancelled.wait_for(|is_cancelled| *is_cancelled) => return Err("the node is shutting down".into()),
             () = permit.wait_for_erasure() => return Err("an erasure has ended the pack stream".into()),
             result = read_sections => result?,
         };

@@ -281,6 +281,16 @@ async fn stores_no_pack_above_the_size_limit_on_a_peer() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shutdown_of_a_peer_does_not_wait_for_an_upload() {
+    let fixture = Fixture::start_cluster(NEAR_ROUND_TRIP).await;
+    let upload = fixture.start_upload().await;
+    fixture.wait_for_spool_files(4).await;
+    tokio::time::timeout(CONDITION_TIMEOUT, fixture.nodes[1].cluster.drain_peer_requests()).await.unwrap();
+    fixture.wait_for_spool_files(3).await;
+    assert_eq!(fixture.finish_upload(upload).await.unwrap(), [Ok(())]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn erasure_ends_the_streams_that_precede_it() {
     let fixture = Fixture::start_cluster(NEAR_ROUND_TRIP).await;
     let (_stalled_upload, mut delayed_upload) = (fixture.start_upload().await, fixture.start_upload().await);
