@@ -161,6 +161,7 @@ impl NodeContext {
 
     /// A revocation takes precedence over an undecided `expiry_result`.
     fn complete_check(&self, token: &VerifiedToken, expiry_result: Result<()>) -> Result<()> {
+        self.membership.revocations.require_first_copy()?;
         self.check_key(token.key)?;
         match expiry_result {
             Ok(()) | Err(Error::NoQuorum(_)) if self.has_revocation(token.get_revocation_key()) => {

@@ -13,7 +13,10 @@ use refquorum_transport::Body;
 use refquorum_types::RepositoryName;
 
 use crate::access::check_admin_route;
-use crate::api::{audit, cluster, commits, contents, divergences, openapi, refs, repositories, tokens};
+use crate::api::{
+    archive, audit, cluster, commits, comparison, contents, divergences, files, log, openapi, ref_lookups,
+    refs, repositories, tokens, trees,
+};
 use crate::audit_log::{annotate_request, start_audit_record};
 use crate::body::RequestBody;
 use crate::call::{
@@ -29,7 +32,7 @@ use crate::route::{
     find_parameter,
 };
 use crate::route_proxy::{forward_route, is_long_poll};
-use crate::smart_http::{advertisement, fetch, push};
+use crate::smart_http::{advertisement, fetch, push, push_connection};
 use crate::state::Server;
 use crate::token_expiry::select_expiry_rule;
 
@@ -84,8 +87,8 @@ pub(crate) async fn handle_request(
         disable_keep_alive(&mut response);
     }
     if let Origin::Client(connection) = origin {
-        if known_route.is_some_and(|route| push::precedes_push(route, response.status())) {
-            disable_keep_alive(&mut response);
+        if let Some(route) = known_route {
+            push_connection::close_before_push(connection, route, &mut response);
         }
         connection.finish_request();
         response.headers_mut().insert(REQUEST_ID_HEADER, request_id.to_header_value());
@@ -107,9 +110,11 @@ async fn serve_route(
     if let Route::Public(route) = route {
         return serve_public_route(server, route);
     }
+    push_connection::check_push_permission(server, origin, route, head)?;
     admit_request(server, route, origin)?;
     let claims = server.tokens.verify_header(head.headers.get(AUTHORIZATION))?;
     annotate_request(head, |entry| entry.set_claims(&claims));
+    push_connection::grant_push_permission(origin, route, &claims);
     let expiry_rule = select_expiry_rule(&server.cluster.context, route, &claims, &head.headers, hop_count);
     let credential = claims.build_credential().with_expiry_rule(expiry_rule);
     server.cluster.context.check_arriving_credential(credential).await?;
@@ -163,6 +168,9 @@ async fn serve_route(
         (origin, route)
         && find_parameter(head.uri.query(), "wait_seconds").is_some()
     {
+        connection.begin_long_poll();
+    }
+    if let (Origin::Client(connection), true) = (origin, route.is_traversal(&head.headers)) {
         connection.begin_long_poll();
     }
     match serve_call(&call, route, name).await {
@@ -352,13 +360,21 @@ async fn serve_repository_route(
         }
         RepositoryRoute::ListReplicas => Box::pin(repositories::list_replicas(repository)).await,
         RepositoryRoute::ListRefs => Box::pin(refs::list_refs(call, repository)).await,
+        RepositoryRoute::LookUpRefs => Box::pin(ref_lookups::look_up_refs(call, repository)).await,
         RepositoryRoute::UpdateRefs => Box::pin(refs::update_refs(call, repository)).await,
         RepositoryRoute::ListHistory { name } => Box::pin(refs::list_history(call, repository, name)).await,
         RepositoryRoute::ReadCommit { revision } => {
             Box::pin(contents::read_commit(call, repository, revision)).await
         }
-        RepositoryRoute::ReadTree { path } => Box::pin(contents::read_tree(call, repository, path)).await,
-        RepositoryRoute::ReadFile { path } => Box::pin(contents::read_file(call, repository, path)).await,
+        RepositoryRoute::ReadTree { path } => Box::pin(trees::read_tree(call, repository, path)).await,
+        RepositoryRoute::ReadBlob { oid } => Box::pin(files::read_blob(call, repository, oid)).await,
+        RepositoryRoute::ReadArchive => Box::pin(archive::read_archive(call, repository)).await,
+        RepositoryRoute::ListCommits { revision } => {
+            Box::pin(log::list_commits(call, repository, revision)).await
+        }
+        RepositoryRoute::FindMergeBases => Box::pin(log::find_merge_bases(call, repository)).await,
+        RepositoryRoute::CompareRevisions => Box::pin(comparison::compare_revisions(call, repository)).await,
+        RepositoryRoute::ReadFile { path } => Box::pin(files::read_file(call, repository, path)).await,
         RepositoryRoute::CreateCommit => Box::pin(commits::create_commit(call, repository)).await,
     };
     confirm_answer(repository, result).await

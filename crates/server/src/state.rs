@@ -7,7 +7,6 @@ use parking_lot::RwLock;
 use refquorum_cluster::Cluster;
 use refquorum_config::Limits;
 use tokio::sync::watch;
-use tokio_rustls::TlsAcceptor;
 
 use crate::blocking::BlockingTasks;
 use crate::budget::Budgets;
@@ -15,6 +14,7 @@ use crate::clone_queue::CloneQueues;
 use crate::connection::{ConnectionTable, Executors};
 use crate::hot_repositories::HotRepositories;
 use crate::metrics::Metrics;
+use crate::tls::TlsAcceptor;
 use crate::token::TokenAuthority;
 
 pub(crate) struct Server {
