@@ -45,6 +45,8 @@ const MAX_UNCONFIRMED_BYTES: usize = 64 << 20;
 pub(crate) struct Counters {
     pub forwarded_requests: Counter,
     pub large_message_bytes: Counter,
+    pub streamed_packs: Counter,
+    pub failed_pack_streams: Counter,
     pub fetched_packs: Counter,
     pub fetched_bytes: Counter,
     pub failed_fetches: Counter,

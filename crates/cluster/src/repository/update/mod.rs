@@ -2,6 +2,7 @@
 //!
 //! | stage | job |
 //! | --- | --- |
+//! | [`streamed`] | Validates and stores a spooled pack beside its barrier, while the peers receive it. |
 //! | [`admit`] | Rejects malformed and stale commands before their pack is read, and waits for capacity. |
 //! | [`endorsed`] | Commits a small update without a barrier, in place of the later stages, if it passes every check. |
 //! | [`validate`] | Checks the pack and the new values. It has no [`ConfirmedRepository`], so it stores nothing. |
@@ -17,6 +18,7 @@ mod large_updates;
 mod policy;
 mod replicate;
 mod scope_limit;
+mod streamed;
 #[cfg(test)]
 mod tests;
 mod validate;
@@ -48,6 +50,8 @@ const MAX_REVALIDATION_COUNT: usize = 4;
 pub struct Writer {
     credential: Credential,
     proxied_write: Option<ProxiedWrite>,
+    /// See [`Self::set_pack_streams`].
+    pack_streams: parking_lot::Mutex<Option<Arc<crate::PackStreams>>>,
     /// See [`Self::set_write_prefixes`].
     limited_prefixes: SmallVec<[Arc<str>; 2]>,
     namespace_prefixes: SmallVec<[Arc<str>; 2]>,
@@ -62,10 +66,11 @@ pub struct Writer {
 impl Writer {
     /// `proxied_write` is the extension of a request that a peer has proxied.
     pub fn new(credential: Credential, proxied_write: Option<ProxiedWrite>) -> Self {
-        let (limited_prefixes, namespace_prefixes) = Default::default();
+        let (pack_streams, limited_prefixes, namespace_prefixes) = Default::default();
         Self {
             credential,
             proxied_write,
+            pack_streams,
             limited_prefixes,
             namespace_prefixes,
             is_import: false,
@@ -197,6 +202,8 @@ impl Repository {
 impl Update<'_> {
     async fn run_stages(&mut self, pack: Option<PackData>) -> Result<()> {
         let is_small = !matches!(pack, Some(PackData::File(_)));
+        let scope = if pack.is_some() { SearchScope::AllSeats } else { SearchScope::Majority };
+        let pack = self.ingest_streamed_pack(pack).await?;
         let may_use_endorsements = self.may_use_endorsements(pack.as_ref());
         let started_at = Instant::now();
         let mut permits = self.admit_commands(is_small, may_use_endorsements).await?;
@@ -215,7 +222,6 @@ impl Update<'_> {
             permits = self.admit_commands(is_small, false).await?;
         }
         let confirmed = &self.repository.confirm_write(self.writer.credential).await?;
-        let scope = if pack.is_some() { SearchScope::AllSeats } else { SearchScope::Majority };
         if let Some(data) = pack.filter(|_| !self.commands.is_empty())
             && !self.ingest_inline_pack(confirmed, &data).await?
         {

@@ -17,7 +17,7 @@ use crate::replica_host::list_common_tips;
 use crate::replica_host::register_space::RegisterChange;
 use crate::repository::confirmed::MAX_STORED_SIZE_NAME;
 use crate::repository::history::SearchScope;
-use crate::{ConfirmedRepository, Error, Repository, Result};
+use crate::{ConfirmedRepository, Error, PackStreams, Repository, Result};
 
 /// Bounds the oids of one request to the peers.
 const MAX_REQUESTED_OID_COUNT: usize = 1 << 16;
@@ -34,6 +34,8 @@ pub(super) struct StoredPack {
     /// The objects in `attachment`, sorted.
     pub attached_oids: Vec<ObjectId>,
     pushed_pack: Option<Arc<PushedPack>>,
+    /// The streams of `pushed_pack`, if they have its manifest.
+    pub streams: Option<Arc<PackStreams>>,
 }
 
 pub(super) fn list_sorted_oids(pack: &IndexedPack) -> Vec<ObjectId> {
@@ -80,7 +82,17 @@ impl ConfirmedRepository {
         let pin = self.insert_pack(pack, max_stored_size)?;
         let checked_size_limit = (size > 0).then_some(max_stored_size.unwrap_or(u64::MAX));
         let attachment = attachment.unwrap_or_default();
-        Ok((StoredPack { attachment, checked_size_limit, prerequisites, attached_oids, pushed_pack }, pin))
+        Ok((
+            StoredPack {
+                attachment,
+                checked_size_limit,
+                prerequisites,
+                attached_oids,
+                pushed_pack,
+                streams: None,
+            },
+            pin,
+        ))
     }
 }
 
@@ -208,10 +220,11 @@ impl Update<'_> {
             return Ok(());
         }
         haves.extend(self.stored_pack.pushed_pack.iter().flat_map(|pack| &pack.prerequisites));
-        let pack_id = self.stored_pack.pushed_pack.as_ref().map(|pack| pack.id);
+        let StoredPack { pushed_pack, streams, .. } = &self.stored_pack;
+        let pack = pushed_pack.as_ref().map(|pack| (pack.id, streams.as_deref()));
         repositories
             .replicas
-            .replicate_objects(handle, wants, haves, pack_id, std::future::ready(true), &[])
+            .replicate_objects(handle, wants, haves, pack, std::future::ready(true), &[])
             .await
     }
 
