@@ -125,6 +125,15 @@ fn isolation_measures_the_standard_load_beside_each_other_load() {
 }
 
 #[test]
+fn large_pushes_reports_each_size_for_each_node() {
+    let report = run_bench(&TestCluster::get_shared(), "large-pushes --sizes 200000,600000 --pushes 1");
+    for size in [200_000, 600_000] {
+        let medians = &report["values"][format!("median_post_milliseconds of {size} bytes")];
+        assert!(NODES.iter().all(|node_name| medians[node_name].is_number()), "medians={medians}");
+    }
+}
+
+#[test]
 fn churn_creates_and_deletes_every_branch() {
     let report = run_bench(
         &TestCluster::start_private(&[]),
@@ -175,6 +184,9 @@ fn api_routes_answer_correctly_and_every_waiter_is_notified() {
         rows.as_array().unwrap().iter().find(is_total).unwrap()["request_count"].as_u64().unwrap()
     };
     assert_eq!(count_requests("long poll", "notification"), 100);
+    for phase_name in ["repository events", "cluster events"] {
+        assert_eq!(count_requests(phase_name, "notification"), 8 * NODES.len() as u64);
+    }
     assert!(count_requests("commit retry", "commit_retry") >= NODES.len() as u64);
     assert!(count_requests("push beside 300 refs", "whole_push") >= NODES.len() as u64);
     assert_answered(&report, &["whole_push"]);

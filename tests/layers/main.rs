@@ -11,6 +11,7 @@ use rules::{Layers, list_violations};
 const CLUSTER_LAYERS: Layers = &[
     &["node"],
     &["migration"],
+    &["events"],
     &["landing"],
     &["recovery"],
     &["seat_copy"],
@@ -27,7 +28,16 @@ const CLUSTER_LAYERS: Layers = &[
     &["tables"],
     &["credential"],
     // `NodeContext` and its fields.
-    &["context", "cluster_clock", "cluster_version", "cluster_view", "disk_stall", "retention", "rpc"],
+    &[
+        "context",
+        "cluster_clock",
+        "cluster_version",
+        "cluster_view",
+        "disk_stall",
+        "event_log",
+        "retention",
+        "rpc",
+    ],
     &["data_directory"],
     &["job"],
     &["environment"],
@@ -38,7 +48,6 @@ const CLUSTER_LAYERS: Layers = &[
 const SERVER_LAYERS: Layers = &[
     &["node"],
     &["listener"],
-    &["tls"],
     &["peer_requests"],
     &["dispatch"],
     &["smart_http"],
@@ -54,6 +63,7 @@ const SERVER_LAYERS: Layers = &[
     &["audit_log"],
     &["call"],
     &["state"],
+    &["tls"],
     &["metrics"],
     &["log_output"],
     &["hot_repositories"],

@@ -2,6 +2,7 @@
 
 pub(crate) mod diverged_names;
 pub(crate) mod incomplete_replicas;
+pub(crate) mod push_stages;
 
 use std::io;
 use std::sync::Arc;
@@ -30,6 +31,7 @@ use crate::cluster_view::relays::PeerConnectivity;
 use crate::disk_stall::LogProgress;
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::{BlockingPool, Environment, Executor, PeerNetwork, TaskHandle};
+use crate::event_log::EventLog;
 use crate::job::{JobRegistry, JobSpec, JobStep};
 use crate::retention::RunningClock;
 use crate::{Error, Result, StartError};
@@ -43,12 +45,15 @@ const MAX_UNCONFIRMED_BYTES: usize = 64 << 20;
 pub(crate) struct Counters {
     pub forwarded_requests: Counter,
     pub large_message_bytes: Counter,
+    pub streamed_packs: Counter,
+    pub failed_pack_streams: Counter,
     pub fetched_packs: Counter,
     pub fetched_bytes: Counter,
     pub failed_fetches: Counter,
     pub validated_packs: Counter,
     pub endorsed_updates: Counter,
     pub endorsement_fallbacks: Counter,
+    pub stage_durations: push_stages::StageDurations,
     pub collections: Counter,
     pub landed_changes: Counter,
     pub landed_batches: Counter,
@@ -85,6 +90,7 @@ pub struct NodeContext {
     /// See [`Self::set_token_keys`].
     pub(crate) key_fingerprints: ArcSwap<Vec<KeyFingerprint>>,
     pub(crate) running_clock: RunningClock,
+    pub(crate) event_log: EventLog,
     pub(crate) counters: Counters,
     pub(crate) jobs: JobRegistry,
     pub(crate) started_at: Instant,
@@ -120,6 +126,7 @@ impl NodeContext {
             incomplete_replicas: IncompleteReplicas::load_stored(storage.clone())?,
             cluster_clock: ClusterClock::load_stored(&storage)?,
             running_clock: RunningClock::load_stored(&storage)?,
+            event_log: EventLog::load_stored(storage.clone())?,
             config,
             node_id,
             environment,

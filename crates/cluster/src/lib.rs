@@ -18,6 +18,8 @@ mod divergence;
 mod encoding;
 pub mod environment;
 mod error;
+mod event_log;
+mod events;
 mod job;
 mod landing;
 mod maintenance;
@@ -48,6 +50,8 @@ pub use divergence::{
 };
 pub use environment::BackgroundRuntime;
 pub use error::{Error, Result, StartError};
+pub use event_log::event::{Event, EventKind};
+pub use events::{EventCursor, EventPage, Events};
 pub use landing::{LandingRequest, LandingResult, Landings};
 pub use membership::{
     ClusterStatus, DedicatedGroup, Initialization, MembershipDriver, NodeCommand, NodeReport, NodeStatus,
@@ -55,6 +59,7 @@ pub use membership::{
 };
 pub use node::Cluster;
 pub use object_transfer::attachment::MAX_INLINE_PACK_SIZE;
+pub use object_transfer::pack_stream::PackStreams;
 pub use object_transfer::repair::wait_for_index_damage;
 pub use proxy::{Forwarded, Proxy, ProxyHandler, ProxyLimit, UndeclaredWrite};
 pub use recovery::command::RecoveryReport;
@@ -65,9 +70,9 @@ pub use refquorum_storage::Pin;
 pub use replica_host::intents::ProxiedWrite;
 pub use repository::audit::UnclonableRef;
 pub use repository::{
-    CatalogRequest, ConfirmedRepository, HistoryCursor, HistoryPage, PurgeScope, ReceivedTip, RefChange,
-    RefError, RefSnapshot, RefUpdate, RenamedPage, ReplicaDescription, ReplicaState, Repositories,
-    Repository, RepositoryPage, RepositorySettings, Writer,
+    CatalogRequest, ConfirmedRepository, HistoryCursor, HistoryPage, MAX_BRANCH_TIP_COUNT, PurgeScope,
+    ReceivedTip, RefChange, RefError, RefSnapshot, RefUpdate, RenamedPage, ReplicaDescription, ReplicaState,
+    Repositories, Repository, RepositoryPage, RepositorySettings, Writer,
 };
 pub use tables::registers::catalog::MutableSettings;
 pub use tables::registers::protected_refs::ProtectedRefs;

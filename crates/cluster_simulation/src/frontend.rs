@@ -175,11 +175,19 @@ async fn execute_call(cluster: &Cluster, call: &Call, origin: Origin) -> Result<
         }
         Request::UpdateRefs(transaction) => {
             let writer = Writer::new(credential, origin.proxied_write);
-            return update_refs(cluster, open_repository().await?, &writer, call, &transaction.updates).await;
+            return update_refs(
+                cluster,
+                open_repository().await?,
+                (writer, credential),
+                call,
+                &transaction.updates,
+            )
+            .await;
         }
         Request::LandChange(change) => {
             let mut repository = open_repository().await?;
-            let pack = receive_pack(cluster, &mut repository, call).await?;
+            repository.check_current()?;
+            let pack = receive_pack(cluster, &mut repository, call, false).await?;
             return land_change(cluster, &repository, change, pack).await;
         }
         Request::ReadLog { ref_name } => return read_branch_log(&open_repository().await?, ref_name).await,
@@ -216,11 +224,13 @@ async fn receive_pack(
     cluster: &Cluster,
     repository: &mut Repository,
     call: &Call,
+    has_streams: bool,
 ) -> Result<Option<PackData>> {
-    repository.check_current()?;
     Ok(match &call.pack {
         Some(pack) if call.is_spooled => {
-            repository.confirm_all_refs().await?;
+            if !has_streams {
+                repository.confirm_all_refs().await?;
+            }
             let mut file = cluster.context.create_spool_file()?;
             file.write_all(pack)?;
             Some(PackData::File(file))
@@ -232,19 +242,24 @@ async fn receive_pack(
 async fn update_refs(
     cluster: &Cluster,
     mut repository: Repository,
-    writer: &Writer,
+    (mut writer, credential): (Writer, Credential),
     call: &Call,
     updates: &[Update],
 ) -> Result<Response> {
-    let pack = receive_pack(cluster, &mut repository, call).await?;
+    repository.check_current()?;
     let parse_update = |Update { name, old_oid, new_oid }: &Update| RefUpdate {
         name: RefName::from_trusted(name),
         old_oid: old_oid.as_ref().map(parse_oid),
         new_oid: new_oid.as_ref().map(parse_oid),
     };
     let updates: Vec<_> = updates.iter().map(parse_update).collect();
+    // The peers pull every other pack.
+    let is_streamed = call.is_spooled && call.pack.as_ref().is_some_and(|pack| pack.len() % 2 == 0);
+    let streams = is_streamed.then(|| repository.start_pack_streams(credential, &updates)).flatten();
+    let pack = receive_pack(cluster, &mut repository, call, streams.is_some()).await?;
+    writer.set_pack_streams(streams);
     let mut errors =
-        repository.update_refs(writer, &updates, true, pack).await?.into_iter().filter_map(Result::err);
+        repository.update_refs(&writer, &updates, true, pack).await?.into_iter().filter_map(Result::err);
     let Some(error) = errors.find(|error| *error != RefError::AtomicFailure) else {
         return Ok(Response::Success);
     };

@@ -1,7 +1,9 @@
-//! Faults around the replication protocol that the simulation must detect. Release 0.1.0 had those before the landings.
+//! Faults around the replication protocol that the simulation must detect. Release 0.1.0 had most of them.
 
-use refquorum_simulation::mutation::Expectation::{Stuck, Unsafe};
+use refquorum_simulation::mutation::Expectation::{Stuck, Unsafe, UnsafeFromSeed};
 use refquorum_simulation::mutation::Mutation;
+
+use crate::FIRST_CLOCK_SEED;
 
 pub const MUTATIONS: &[Mutation] = &[
     Mutation {
@@ -71,12 +73,35 @@ pub const MUTATIONS: &[Mutation] = &[
         ]],
     },
     Mutation {
+        name: "revocation-log-skips-missed-batches",
+        expectation: UnsafeFromSeed(FIRST_CLOCK_SEED),
+        substitutions: &[["membership/revocation/log", "self.previous_id == position.id && ", ""]],
+    },
+    Mutation {
+        name: "revocation-log-stores-no-entries",
+        expectation: UnsafeFromSeed(FIRST_CLOCK_SEED),
+        substitutions: &[[
+            "cluster/cluster_view/revocation/records",
+            "build_record(new, last_chunk, &sequences)",
+            "build_record(new, &last_chunk[..0], &sequences)",
+        ]],
+    },
+    Mutation {
         name: "history-with-gaps-is-listed-alone",
         expectation: Unsafe,
         substitutions: &[[
             "cluster/repository/history/listing",
             "own_page.is_contiguous(request.end_version, horizon)",
             "!own_page.entries.is_empty()",
+        ]],
+    },
+    Mutation {
+        name: "new-occupancy-keeps-the-event-position",
+        expectation: Unsafe,
+        substitutions: &[[
+            "cluster/events/topology",
+            "&(node, since_epochs)",
+            "&(node, since_epochs.is_empty())",
         ]],
     },
     Mutation {

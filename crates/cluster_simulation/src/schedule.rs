@@ -99,6 +99,7 @@ impl Simulation {
         self.create_cluster();
         self.settle_cluster().await?;
         self.create_images();
+        self.start_consumers();
         for _ in 0..self.scenario.landing_client_count {
             spawn_task(CONTROL_PROCESS, self.clone().run_landing_client());
         }
@@ -114,6 +115,7 @@ impl Simulation {
         self.wait_for_next_fault().await;
         self.end_faults().await?;
         self.stop_clients().await;
+        self.finish_consumers().await;
         if self.scenario.has_clock_faults {
             sleep(COLLECTION_DELAY).await;
             self.check_retained_items().await;

@@ -15,8 +15,8 @@ use refquorum_types::RepositoryName;
 use crate::access::check_admin_route;
 use crate::api::merges::create_merge;
 use crate::api::{
-    archive, audit, cluster, commits, comparison, contents, divergences, files, log, openapi, ref_lookups,
-    refs, repositories, tokens, trees,
+    archive, audit, cluster, commits, comparison, contents, divergences, events, files, log, openapi,
+    ref_lookups, refs, repositories, tokens, trees,
 };
 use crate::audit_log::{annotate_request, start_audit_record};
 use crate::body::RequestBody;
@@ -30,10 +30,9 @@ use crate::read_batch::ReadBatch;
 use crate::response::{Response, TEXT_TYPE, build_error_response, build_ok_response, disable_keep_alive};
 use crate::route::{
     API_PREFIX, Access, AdminRoute, AdminScope, BodyUse, PublicRoute, RepositoryRoute, Route, RouteClass,
-    find_parameter,
 };
 use crate::route_proxy::{forward_route, is_long_poll};
-use crate::smart_http::{advertisement, fetch, push};
+use crate::smart_http::{advertisement, fetch, push, push_connection};
 use crate::state::Server;
 use crate::token_expiry::select_expiry_rule;
 
@@ -88,8 +87,8 @@ pub(crate) async fn handle_request(
         disable_keep_alive(&mut response);
     }
     if let Origin::Client(connection) = origin {
-        if known_route.is_some_and(|route| push::precedes_push(route, response.status())) {
-            disable_keep_alive(&mut response);
+        if let Some(route) = known_route {
+            push_connection::close_before_push(connection, route, &mut response);
         }
         connection.finish_request();
         response.headers_mut().insert(REQUEST_ID_HEADER, request_id.to_header_value());
@@ -111,9 +110,11 @@ async fn serve_route(
     if let Route::Public(route) = route {
         return serve_public_route(server, route);
     }
+    push_connection::check_push_permission(server, origin, route, head)?;
     admit_request(server, route, origin)?;
     let claims = server.tokens.verify_header(head.headers.get(AUTHORIZATION))?;
     annotate_request(head, |entry| entry.set_claims(&claims));
+    push_connection::grant_push_permission(origin, route, &claims);
     let expiry_rule = select_expiry_rule(&server.cluster.context, route, &claims, &head.headers, hop_count);
     let credential = claims.build_credential().with_expiry_rule(expiry_rule);
     server.cluster.context.check_arriving_credential(credential).await?;
@@ -163,9 +164,8 @@ async fn serve_route(
     if route.is_write() || spec.body != BodyUse::Empty {
         call.check_arriving_token().await?;
     }
-    if let (Origin::Client(connection), Route::Repository(_, RepositoryRoute::ReadRef { .. })) =
-        (origin, route)
-        && find_parameter(head.uri.query(), "wait_seconds").is_some()
+    if let Origin::Client(connection) = origin
+        && route.is_long_poll(head.uri.query())
     {
         connection.begin_long_poll();
     }
@@ -310,6 +310,7 @@ async fn serve_admin_route(call: &Call<'_>, route: AdminRoute<'_>) -> Result<Res
         AdminRoute::CollectGarbage(name) => repositories::collect_garbage(call, name).await,
         AdminRoute::RevokeToken => tokens::revoke_token(call).await,
         AdminRoute::ListRevocations => tokens::list_revocations(call).await,
+        AdminRoute::ReadEvents => events::read_cluster_events(call).await,
         AdminRoute::DescribeCluster => cluster::describe_cluster(call).await,
         AdminRoute::DrainNode(name) => cluster::drain_node(call, name).await,
         AdminRoute::ReplaceNode(name) => cluster::replace_node(call, name).await,
@@ -352,6 +353,7 @@ async fn serve_repository_route(
         }
         RepositoryRoute::FetchDiscovery => Box::pin(advertisement::advertise_fetch(call, repository)).await,
         RepositoryRoute::PushDiscovery => Box::pin(advertisement::advertise_push(call, repository)).await,
+        RepositoryRoute::ReadEvents => Box::pin(events::read_repository_events(call, repository)).await,
         RepositoryRoute::Describe => Box::pin(repositories::describe_repository(repository)).await,
         // Like the cluster status, this must show an operator why there is no majority.
         RepositoryRoute::ListReplicas if call.claims.is_admin() => {

@@ -8,6 +8,7 @@ pub mod fetch;
 pub mod fleet;
 pub mod isolation;
 pub mod landing;
+pub mod large_pushes;
 pub mod main_job;
 pub mod race;
 mod timing;

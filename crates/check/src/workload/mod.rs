@@ -2,6 +2,7 @@
 
 mod catalog;
 mod commits;
+mod events;
 mod git;
 mod idempotency;
 mod landing;
@@ -56,6 +57,7 @@ pub enum ClientKind {
     /// Undeletes and purges repositories.
     Undelete,
     Revocation,
+    Events,
 }
 
 pub struct Workload<'a> {

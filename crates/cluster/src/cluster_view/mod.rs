@@ -47,8 +47,7 @@ pub(crate) struct Membership {
     pub(crate) has_new_address: OnceLock<bool>,
     /// The last result of `NodeContext::list_awaited_nodes`, with its time.
     awaited_nodes: parking_lot::Mutex<Option<(Instant, Vec<String>)>>,
-    /// The age of the revocation list, and when this process adopted it. `None` in cluster version 6.
-    pub(crate) observed_revocation_age: parking_lot::Mutex<Option<(u64, Instant)>>,
+    pub(crate) revocations: revocation::RevocationStore,
 }
 
 impl Membership {
@@ -78,6 +77,12 @@ impl Membership {
     /// Returns a value that changes with each recovery of any group.
     pub fn get_recovery_epoch(&self) -> Option<Epoch> {
         self.view.load().recovery_epoch
+    }
+
+    /// Returns the generation of the latest recovery of `group`, or 0.
+    pub fn get_generation(&self, group: GroupId) -> u64 {
+        let view = self.view.load();
+        view.state.map.as_ref().and_then(|map| map.recoveries.get(&group)).map_or(0, |last| last.generation)
     }
 
     /// Identifies this node's disk, and with it the meaning of its log positions.

@@ -87,6 +87,8 @@ impl Collector for ClusterCollector {
                 counters.landed_batches.get(),
             ),
             ("peer_fetch_failures", "Failed fetches from peers", counters.failed_fetches.get()),
+            ("streamed_packs", "Packs stored from the streams of peers", counters.streamed_packs.get()),
+            ("pack_stream_failures", "Failed pack streams to peers", counters.failed_pack_streams.get()),
             ("peer_sent_frames", "Protocol messages sent", transport.sent_frames),
             (
                 "peer_sent_bytes",
@@ -110,6 +112,12 @@ impl Collector for ClusterCollector {
         ];
         for (name, help, value) in totals {
             encode_metric(&mut encoder, name, help, ConstCounter::new(value))?;
+        }
+        let help = "Duration of a stage of a small push";
+        let mut stages =
+            encoder.encode_descriptor("push_stage_seconds", help, None, MetricType::Histogram)?;
+        for (label, histogram) in &counters.stage_durations.0 {
+            histogram.encode(stages.encode_family(&[("stage", *label)])?)?;
         }
         encode_jobs(&mut encoder, &cluster.context.jobs)?;
         let space = cluster.context.storage.get_disk_space();
@@ -139,6 +147,11 @@ impl Collector for ClusterCollector {
                 "foreign_peers",
                 "Running peers that belong to another cluster or to an independent recovery",
                 cluster.context.membership.count_foreign_peers() as u64,
+            ),
+            (
+                "revoked_tokens",
+                "Entries in the revocation log",
+                cluster.context.membership.revocations.get_log().count_entries() as u64,
             ),
             (
                 "missing_repositories",

@@ -15,6 +15,7 @@ use self::peer::PeerEndpoint;
 use crate::anti_entropy::AntiEntropy;
 use crate::data_directory::{build_storage_options, open_storage};
 use crate::environment::{Environment, PeerNetwork, SystemEnvironment, VmGeneration};
+use crate::events::{self, Events};
 use crate::landing::Landings;
 use crate::object_transfer::ObjectTransfer;
 use crate::object_transfer::repair::RepairQueue;
@@ -35,6 +36,7 @@ pub struct Cluster {
     pub membership: Arc<MembershipDriver>,
     pub repositories: Arc<Repositories>,
     pub divergences: Arc<Divergences>,
+    pub events: Arc<Events>,
     pub landings: Arc<Landings>,
     pub proxy: Proxy,
     router: Router,
@@ -88,6 +90,7 @@ impl Cluster {
         let repositories = Arc::new(Repositories::new(replicas.clone()));
         let proxy = Proxy::new(repositories.intents.clone(), transfer.clone());
         let divergences = Arc::new(Divergences::new(replicas.clone()));
+        let events = Arc::new(Events::new(replicas.clone()));
         let landings = Arc::new(Landings::new(repositories.clone()));
         let mut router = Router::default();
         context.add_routes(&mut router);
@@ -100,6 +103,7 @@ impl Cluster {
         repositories.add_routes(&mut router);
         landings.add_routes(&mut router);
         divergences.add_routes(&mut router);
+        events.add_routes(&mut router);
         let cluster = Arc::new(Self {
             context,
             transfer,
@@ -108,6 +112,7 @@ impl Cluster {
             membership,
             repositories,
             divergences,
+            events,
             landings,
             proxy,
             router,
@@ -124,11 +129,14 @@ impl Cluster {
         anti_entropy::start_jobs(&cluster.anti_entropy);
         repository::start_jobs(&cluster.repositories);
         maintenance::start_jobs(&cluster.repositories);
+        events::start_jobs(&cluster.events);
         Ok(cluster)
     }
 
     /// Refuses new requests of peers, and waits until those in progress have their responses.
     pub async fn drain_peer_requests(&self) {
+        self.events.refuse_peer_readers();
+        self.transfer.cancel_incoming_streams();
         self.context.transport.drain_connections().await;
     }
 

@@ -31,7 +31,7 @@ pub use self::catalog::receipts::CatalogRequest;
 pub use self::catalog::renamed::RenamedPage;
 pub use self::catalog::{PurgeScope, RepositorySettings};
 use self::clone_tips::CloneTips;
-pub use self::clone_tips::ReceivedTip;
+pub use self::clone_tips::{MAX_BRANCH_TIP_COUNT, ReceivedTip};
 pub use self::confirmed::ConfirmedRepository;
 pub use self::history::{HistoryCursor, HistoryPage, RefChange};
 pub use self::inspection::{ReplicaDescription, ReplicaState};
@@ -73,11 +73,17 @@ impl Service for Repositories {
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
         self.intents.add_routes(router);
         self.collector.add_routes(router);
+        router.add_route(
+            crate::object_transfer::pack_stream::PACK_STREAM_PATH,
+            self,
+            Self::serve_pack_stream,
+        );
         router.add_rpc::<catalog::expiry::CheckExpiry>(self);
         router.add_rpc::<catalog::name_check::ListCheckedGroups>(self);
         router.add_rpc::<catalog::nameless::FindCreationNames>(self);
         router.add_rpc::<catalog::receipts::SweepReceipts>(self);
         router.add_rpc::<catalog::renamed::ScanRenamed>(self);
+        router.add_rpc::<clone_tips::ListCloneTips>(self);
         router.add_rpc::<clone_tips::RecordCloneTips>(self);
         router.add_rpc::<unshallowed_commits::ExchangeUnshallowed>(self);
         router.add_rpc::<signed_requests::SwapSignedReceipt>(self);

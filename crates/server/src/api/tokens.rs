@@ -13,7 +13,7 @@ use super::parse_oid_field;
 use crate::audit_log::annotate_request;
 use crate::call::Call;
 use crate::error::{Error, Result};
-use crate::response::{Response, build_empty_response, build_json_response};
+use crate::response::{JSON_TYPE, Response, build_empty_response, build_json_response, build_response};
 use crate::token::{
     Claims, Grant, Operation, ServiceScope, WriteScope, check_pattern_limits, parse_patterns, redact_tokens,
 };
@@ -38,6 +38,9 @@ struct TokenRequest {
     ttl_seconds: Option<u64>,
     /// A commit that the client has. If the repository has it too, a push omits all that it reaches.
     base_oid: Option<String>,
+    /// Saves a push its second connection: it executes only on that of its advertisement. Not for use behind an HTTP proxy.
+    #[serde(default)]
+    single_connection: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -65,13 +68,17 @@ pub(crate) async fn issue_token(call: &Call<'_>) -> Result<Response> {
     let patterns = parse_patterns("write", &request.write)?;
     let (land_scope, subject) = (parse_land_scope(&request)?, parse_subject(request.subject.as_deref())?);
     let repository = call.open_repository(&name).await?;
-    if subject.is_some() || !request.land.is_empty() {
-        call.server.cluster.context.require_version(ClusterVersion::V7, "a token with subject or land")?;
+    if subject.is_some() || !request.land.is_empty() || request.single_connection {
+        call.server
+            .cluster
+            .context
+            .require_version(ClusterVersion::V7, "a token with subject, land or single_connection")?;
     }
     let key = Some(repository.get_token_key());
     let grant = Grant::Repository { name, key, write_scope: WriteScope::new(patterns) };
     let mut claims = build_claims(call, grant, ttl).await?;
     (claims.extension.land_scope, claims.extension.subject) = (land_scope, subject);
+    claims.extension.is_single_connection = request.single_connection;
     claims.base_oid =
         parse_oid_field(repository.get_object_format(), "base_oid", request.base_oid.as_deref())?;
     Ok(build_token_response(call, &claims))
@@ -167,10 +174,19 @@ struct RevocationList {
     (status = 200, description = "Sorted by id", body = RevocationList),
 ))]
 pub(crate) async fn list_revocations(call: &Call<'_>) -> Result<Response> {
-    let tokens = call.server.cluster.membership.list_revoked_tokens().await?.into_iter();
-    let revocations =
-        tokens.map(|(id, expires_at)| Revocation { id: format!("{id:032x}"), expires_at }).collect();
-    Ok(build_json_response(StatusCode::OK, &RevocationList { revocations }))
+    let listing = call.server.cluster.membership.list_revoked_tokens().await?;
+    let write_json = move |_: &_, output: &mut dyn std::io::Write| {
+        let build_entry = |(id, expires_at)| Revocation { id: format!("{id:032x}"), expires_at };
+        output.write_all(br#"{"revocations":"#)?;
+        let mut serializer = serde_json::Serializer::new(&mut *output);
+        let entries = listing.iterate_tokens().map(build_entry);
+        serde::Serializer::collect_seq(&mut serializer, entries).map_err(std::io::Error::from)?;
+        Ok(output.write_all(b"}")?)
+    };
+    let repository = refquorum_types::RepositoryId::SYSTEM;
+    let body =
+        call.server.blocking_tasks.stream_output(&repository, call.request_id.as_str(), write_json).await?;
+    Ok(build_response(StatusCode::OK, JSON_TYPE, body))
 }
 
 /// Has one of `token`, `id` and `revocations`.
@@ -204,7 +220,7 @@ pub(crate) async fn revoke_token(call: &Call<'_>) -> Result<Response> {
 /// Makes a revocation with an unknown outcome take effect, even if the node that was to propose it has stopped.
 pub(crate) async fn keep_revocation(call: &Call<'_>) {
     if let Ok(tokens) = call.parse_json().await.and_then(|request| parse_revocation(call, request)) {
-        call.server.cluster.membership.keep_revocation(&tokens).await;
+        call.server.cluster.membership.keep_revocation(call.credential, &tokens).await;
     }
 }
 

@@ -72,7 +72,7 @@ pub(super) async fn land_push(
     let message = find_option(request, "message")?.map(str::to_owned);
     let change = build_change(source, find_option(request, "method")?, message)?;
     let landing = LandingRequest { target: target.clone(), change, old_oid: None, key_digest: None };
-    let (landings, pack) = (&call.server.cluster.landings, Some(upload.take_pack()));
+    let (landings, pack) = (&call.server.cluster.landings, Some(upload.take_pack(call.server).await?.0));
     let (old_oid, new_oid) =
         convert_result(&target, landings.land_change(repository, call.build_writer(), landing, pack).await?)?;
 

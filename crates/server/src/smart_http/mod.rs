@@ -6,6 +6,7 @@ mod haves;
 mod keepalive;
 mod landing;
 pub(crate) mod push;
+pub(crate) mod push_connection;
 mod unchanged_refs;
 mod upload;
 

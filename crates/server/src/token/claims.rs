@@ -40,6 +40,8 @@ pub(crate) struct Extension {
     pub land_scope: WriteScope,
     /// The service token that has issued this one, and whose revocation ends it.
     pub issuer_id: Option<u128>,
+    /// A push executes only on the connection of its advertisement, which stays open.
+    pub is_single_connection: bool,
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,6 +113,15 @@ impl Claims {
         match &self.grant {
             Grant::Repository { name, .. } => Some(name),
             Grant::Admin | Grant::Service(_) => None,
+        }
+    }
+
+    /// Returns the owners all of whose repositories the token covers, or `None` for all owners.
+    pub fn get_owners(&self) -> Option<&[String]> {
+        match &self.grant {
+            Grant::Admin => None,
+            Grant::Service(scope) => scope.get_owners(),
+            Grant::Repository { .. } => Some(&[]),
         }
     }
 

@@ -1,5 +1,6 @@
 //! Times each JSON route through every node, in one phase per route and input size.
 
+mod events;
 mod fixture;
 mod long_poll;
 mod reads;
@@ -29,7 +30,7 @@ pub struct ApiOptions {
     #[arg(
         long,
         value_delimiter = ',',
-        default_value = "reads,reviews,writes,repositories,long-poll,ref-counts"
+        default_value = "reads,reviews,writes,repositories,long-poll,events,ref-counts"
     )]
     parts: Vec<Part>,
     /// Length of each phase
@@ -62,6 +63,7 @@ enum Part {
     Writes,
     Repositories,
     LongPoll,
+    Events,
     RefCounts,
 }
 
@@ -105,6 +107,7 @@ pub fn run_scenario(run: &Run, options: &ApiOptions) -> Result<()> {
             Part::Writes => scenario.measure_writes(),
             Part::Repositories => scenario.measure_repositories(),
             Part::LongPoll => scenario.measure_long_polls(),
+            Part::Events => scenario.measure_events(),
             Part::RefCounts => scenario.measure_ref_counts(),
         }
     });

@@ -73,7 +73,8 @@ impl ConfirmedRepository {
         let creation = RefUpdate { name: branch.clone(), old_oid: None, new_oid: Some(oid) };
         let mut update = Update::new(self, &writer, &[creation], Vec::new(), true)?;
         update.fail_commands(update.find_violations(&self.take_snapshot()?.settings));
-        update.prepare_new_values(self, pack).await?;
+        let has_pack = pack.is_some();
+        update.prepare_new_values(self, pack, has_pack).await?;
         if let Err(error) = &update.results[0] {
             return Ok(Err(error.clone()));
         }

@@ -2,6 +2,7 @@
 //!
 //! | stage | job |
 //! | --- | --- |
+//! | [`streamed`] | Validates and stores a spooled pack beside its barrier, while the peers receive it. |
 //! | [`admit`] | Rejects malformed and stale commands before their pack is read, and waits for capacity. |
 //! | [`endorsed`] | Commits a small update without a barrier, in place of the later stages, if it passes every check. |
 //! | [`validate`] | Checks the pack and the new values. It has no [`ConfirmedRepository`], so it stores nothing. |
@@ -18,6 +19,7 @@ mod large_updates;
 mod policy;
 mod replicate;
 mod scope_limit;
+mod streamed;
 #[cfg(test)]
 mod tests;
 mod validate;
@@ -29,11 +31,13 @@ use refquorum_replication::{Command, Guard, ReadError, Rejection, Selector, Valu
 use refquorum_storage::Pin;
 use refquorum_types::{Actor, ObjectId, RefName};
 use smallvec::SmallVec;
+use tokio::time::Instant;
 
 use self::large_updates::MAX_SMALL_SIZE;
 pub(super) use self::large_updates::{MAX_LARGE_SIZE_IN_FLIGHT, ObservedLocks};
 use self::replicate::StoredPack;
 use crate::admission::Turn;
+use crate::context::push_stages::PushStage;
 use crate::environment::BlockingPool;
 use crate::object_transfer::attachment::MAX_INLINE_PACK_SIZE;
 use crate::replica_host::ReadOptions;
@@ -49,6 +53,8 @@ pub struct Writer {
     /// Those of the other clients on whose behalf the update is made.
     other_credentials: Vec<Credential>,
     proxied_write: Option<ProxiedWrite>,
+    /// See [`Self::set_pack_streams`].
+    pack_streams: parking_lot::Mutex<Option<Arc<crate::PackStreams>>>,
     /// See [`Self::set_write_prefixes`].
     limited_prefixes: SmallVec<[Arc<str>; 2]>,
     namespace_prefixes: SmallVec<[Arc<str>; 2]>,
@@ -63,11 +69,12 @@ pub struct Writer {
 impl Writer {
     /// `proxied_write` is the extension of a request that a peer has proxied.
     pub fn new(credential: Credential, proxied_write: Option<ProxiedWrite>) -> Self {
-        let (limited_prefixes, namespace_prefixes) = Default::default();
+        let (pack_streams, limited_prefixes, namespace_prefixes) = Default::default();
         Self {
             credential,
             other_credentials: Vec::new(),
             proxied_write,
+            pack_streams,
             limited_prefixes,
             namespace_prefixes,
             is_import: false,
@@ -199,8 +206,17 @@ impl Repository {
 impl Update<'_> {
     async fn run_stages(&mut self, pack: Option<PackData>) -> Result<()> {
         let is_small = !matches!(pack, Some(PackData::File(_)));
+        let has_pack = pack.is_some();
+        let pack = self.ingest_streamed_pack(pack).await?;
         let may_use_endorsements = self.may_use_endorsements(pack.as_ref());
+        let started_at = Instant::now();
         let mut permits = self.admit_commands(is_small, may_use_endorsements).await?;
+        self.repository
+            .repositories
+            .context
+            .counters
+            .stage_durations
+            .record_stage(PushStage::Admission, started_at);
         if may_use_endorsements && !self.repository.has_confirmed_root() {
             if self.commit_with_endorsements(pack.as_ref()).await? {
                 permits.record_commit();
@@ -211,7 +227,7 @@ impl Update<'_> {
         }
         let confirmed = self.repository.confirm_write(self.writer.credential).await?;
         let confirmed = &confirmed.with_other_credentials(&self.writer.other_credentials);
-        self.prepare_new_values(confirmed, pack).await?;
+        self.prepare_new_values(confirmed, pack, has_pack).await?;
         self.replicate_values().await?;
         self.commit_commands(confirmed).await?;
         if !self.commands.is_empty() {
@@ -220,13 +236,14 @@ impl Update<'_> {
         Ok(())
     }
 
-    /// Validates and stores `pack`, and pins and checks the new values.
+    /// Validates and stores `pack`, and pins and checks the new values. `has_pack` also counts an ingested pack.
     async fn prepare_new_values(
         &mut self,
         confirmed: &ConfirmedRepository,
         pack: Option<PackData>,
+        has_pack: bool,
     ) -> Result<()> {
-        let scope = if pack.is_some() { SearchScope::AllSeats } else { SearchScope::Majority };
+        let scope = if has_pack { SearchScope::AllSeats } else { SearchScope::Majority };
         if let Some(data) = pack.filter(|_| !self.commands.is_empty())
             && !self.ingest_inline_pack(confirmed, &data).await?
         {
