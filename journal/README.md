@@ -23,6 +23,7 @@ Each entry records one design decision, with the options that were tried and the
 - [Diverged replicas](divergence.md)
 - [Endorsements replace the barrier of a small write](endorsements.md)
 - [Erasing a leaked secret](erasure.md)
+- [The event feed](event-feed.md)
 - [Exports as chains of immutable generations](export-generations.md)
 - [Extensible formats](extensible-formats.md)
 - [Three fresh clocks decide the expiry of a token](fresh-clocks.md)
@@ -38,6 +39,7 @@ Each entry records one design decision, with the options that were tried and the
 - [Full clones from a scan](inventory-clones.md)
 - [Isolation of a hot repository](isolation.md)
 - [The outcome of an update that later writes hide](known-outcomes.md)
+- [Landing changes on a busy branch](landing.md)
 - [Rebuilding a large repository](large-rebuilds.md)
 - [Large ref transactions](large-transactions.md)
 - [Layers and background jobs](layers.md)
@@ -49,6 +51,7 @@ Each entry records one design decision, with the options that were tried and the
 - [Pacing the storage's maintenance](maintenance-pacing.md)
 - [One memory budget per node](memory-budget.md)
 - [Pack generation](pack-generation.md)
+- [Replicating a large push](pack-streams.md)
 - [A packed tier with generational collection](packed-tier.md)
 - [Transfers between replicas](peer-transfer.md)
 - [Performance of earlier versions](performance-of-earlier-versions.md)
@@ -68,12 +71,14 @@ Each entry records one design decision, with the options that were tried and the
 - [A replica that returns](returning-replicas.md)
 - [Logs, comparisons and archives in stateless pages](review-reads.md)
 - [Pruning revocations by a deadline in the token's id](revocation-deadlines.md)
+- [Revocations as a log](revocation-log.md)
 - [Ending access at a revocation](revocation.md)
 - [Detecting a restored disk](rollback-detection.md)
 - [The schedule of the scrub](scrub-schedule.md)
 - [Copying a seat](seat-copy.md)
 - [Separate machines](separate-machines.md)
 - [Simulating the replication protocol](simulation.md)
+- [One connection per push](single-connection.md)
 - [The cost of a small fetch](small-fetches.md)
 - [The log, the index and the collector](storage-engine.md)
 - [TLS provider and key exchange groups](tls.md)
@@ -83,6 +88,7 @@ Each entry records one design decision, with the options that were tried and the
 - [An explicit state for unfinished imports and restores](transfer-state.md)
 - [Peer transport](transport.md)
 - [Retaining deleted repositories](undelete.md)
+- [The cost of validation](validation-cost.md)
 - [Writing small packs once](write-once.md)
 - [Write rules are settings in the root, and a transaction carries its token](write-rules.md)
 - [Types for the invariants of a write](write-types.md)
