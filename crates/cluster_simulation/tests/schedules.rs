@@ -71,6 +71,11 @@ fn satisfies_the_guarantees_with_clock_faults() {
 }
 
 #[test]
+fn rejects_no_landing_for_an_object_of_its_own_pack() {
+    run_seed(17_995_139_290_430);
+}
+
+#[test]
 fn satisfies_the_guarantees_with_landings() {
     let mut total = Statistics::default();
     (FIRST_LANDING_SEED..).step_by(3).take(10).for_each(|seed| total += run_seed(seed));

@@ -142,7 +142,7 @@ impl Landings {
             context.require_version(ClusterVersion::V7, "landing")?;
         }
         let writer = RemoteWriter::new(writer);
-        let (pack, _staged) = match pack {
+        let (pack, staged) = match pack {
             None => (None, None),
             Some(PackData::Memory(bytes)) if bytes.len() <= MAX_INLINE_PACK_SIZE => (Some(bytes), None),
             pack => {
@@ -157,6 +157,10 @@ impl Landings {
         let message =
             LandChange { name, repository: repository.get_id().clone(), token_key, writer, request, pack };
         let outcome = self.call_replicas(&message).await;
+        if let (Some(_), Ok(LandingResult::MissingObject(oid))) = (&staged, &outcome) {
+            // Only this replica pins the pushed objects, so a collection can remove the other copies.
+            return Err(Error::NoQuorum(format!("the landing replica could not fetch object {oid}")));
+        }
         if outcome.is_ok() && !is_rejection(&outcome) {
             repository.record_endorsed_commit();
         }
