@@ -48,6 +48,7 @@ Each entry records one design decision, with the options that were tried and the
 - [Load balancers and partial partitions](load-balancing.md)
 - [The load generator](load-generator.md)
 - [What grew in a long run](long-run.md)
+- [The main job with endorsements](main-job-with-endorsements.md)
 - [Pacing the storage's maintenance](maintenance-pacing.md)
 - [One memory budget per node](memory-budget.md)
 - [Pack generation](pack-generation.md)
