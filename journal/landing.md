@@ -49,3 +49,8 @@ Both runs had batches of 90 changes or more. A batch above 128 KiB is validated 
 
 - **A library that follows Git agrees with every Git.** See above.
 - **The errors of an update can cross the wire.** `RefError` has static strings and grows with each rule, so a landing has its own result type.
+
+## A rejection for an object of the landing's own pack
+
+One of 442 new whole-node seeds, 17995139290430, rejected a spooled landing because its own commit was missing. Only the called node pins a staged pack,
+and the landing replica could not fetch it, probably after a collection. That answer is now a refusal, and the seed is a test.
