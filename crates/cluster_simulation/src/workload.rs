@@ -78,7 +78,12 @@ impl Workload {
         }
     }
 
-    fn build_transaction(&self, repository: &str, names: &[&str], new_oid: Option<String>) -> Transaction {
+    pub fn build_transaction(
+        &self,
+        repository: &str,
+        names: &[&str],
+        new_oid: Option<String>,
+    ) -> Transaction {
         let build_update = |name: &&str| Update {
             name: name.to_string(),
             old_oid: self.get_known_oid(repository, name),

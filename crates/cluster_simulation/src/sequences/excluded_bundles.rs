@@ -71,6 +71,67 @@ fn bundle_omits_a_value_that_was_erased_before_the_recovery() {
 }
 
 #[test]
+fn bundle_omits_an_erased_value_whose_successor_was_erased_too() {
+    run_sequence(&[], 1, async |simulation| {
+        let erased_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
+        sleep(REACTION_TIME).await;
+        simulation.get_machine("east-1").create_image();
+        for _ in 0..2 {
+            simulation.push_commit("east-1", REPOSITORY, true).await?;
+            simulation.erase_garbage().await?;
+        }
+        simulation.exclude_east_1(&["east-2", "west-1"]).await;
+        simulation.get_machine("east-1").restore_random_image(Scope::DataDirectory);
+        simulation.settle_cluster().await?;
+        assert!(!simulation.has_bundled_ref(&erased_oid));
+        Ok(())
+    });
+}
+
+#[test]
+fn bundle_omits_a_value_that_had_left_the_history_before_its_erasure() {
+    run_sequence(&[], 1, async |simulation| {
+        let erased_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
+        sleep(REACTION_TIME).await;
+        simulation.get_machine("east-1").create_image();
+        simulation.push_commit("east-1", REPOSITORY, true).await?;
+        simulation.send_request("west-2", REPOSITORY, Request::CollectGarbage).await?;
+        simulation.erase_garbage().await?;
+        simulation.exclude_east_1(&["east-2", "west-1"]).await;
+        simulation.get_machine("east-1").restore_random_image(Scope::DataDirectory);
+        simulation.settle_cluster().await?;
+        assert!(!simulation.has_bundled_ref(&erased_oid));
+        Ok(())
+    });
+}
+
+#[test]
+fn bundle_keeps_the_erased_value_of_a_deleted_ref_if_a_lost_ref_reached_its_parent() {
+    run_sequence(&[], 1, async |simulation| {
+        simulation.push_commit("east-1", REPOSITORY, true).await?;
+        sleep(REACTION_TIME).await;
+        simulation.set_loss_filter(|_, receiver, _| receiver == "far-1");
+        let parent_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
+        let erased_oid = simulation.push_commit("east-1", REPOSITORY, false).await?;
+        sleep(REACTION_TIME).await;
+        simulation.get_machine("east-1").kill_process();
+        for (name, oid) in [(REF_NAMES[1], Some(parent_oid)), (REF_NAMES[0], None)] {
+            let request =
+                Request::UpdateRefs(simulation.workload.build_transaction(REPOSITORY, &[name], oid));
+            assert!(simulation.send_request("west-2", REPOSITORY, request).await?.is_success());
+        }
+        simulation.set_loss_filter(|_, receiver, message| {
+            receiver == "far-1" && !matches!(message, Message::Accept { .. } | Message::Commit { .. })
+        });
+        assert!(!simulation.try_erasure().await);
+        simulation.exclude_east_1(&["east-2", "west-1", "west-2"]).await;
+        simulation.settle_cluster().await?;
+        assert!(simulation.has_bundled_ref(&erased_oid));
+        Ok(())
+    });
+}
+
+#[test]
 fn bundle_keeps_an_excluded_update_despite_an_erasure_after_the_recovery() {
     for has_second_recovery in [false, true] {
         run_sequence(&[], 1, async move |simulation| {
