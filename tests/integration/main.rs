@@ -1,6 +1,7 @@
 //! Runs the `refquorum` binary and the real `git` client against clusters of node processes.
 
 mod administration;
+mod agent_task;
 mod api;
 mod audit_log;
 mod backups;
