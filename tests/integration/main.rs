@@ -54,6 +54,7 @@ mod malformed_history;
 mod membership;
 mod membership_commands;
 mod misdated_changes;
+mod monitoring;
 mod moving_refs;
 mod node_process;
 mod other_clients;

@@ -9,6 +9,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use refquorum_cluster::Cluster;
 
@@ -77,6 +78,7 @@ impl Metrics {
     pub fn new(cluster: &Arc<Cluster>) -> Self {
         let mut registry = Registry::with_prefix("refquorum");
         cluster.register_metrics(&mut registry);
+        registry.register("build", "The running binary", Info::new([("version", env!("CARGO_PKG_VERSION"))]));
         let requests = Family::<Labels<2>, Counter>::default();
         registry.register("http_requests", "Responses to clients", requests.clone());
         let sizes = Family::<Labels<1>, Gauge>::default();
