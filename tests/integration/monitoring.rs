@@ -18,6 +18,7 @@ fn prometheus_has_series_for_every_dashboard_query_and_evaluates_every_alert() {
     });
     std::fs::write(directory.path().join("prometheus.yml"), config.to_string()).unwrap();
     let (mut command, log_file) = (Command::new("prometheus"), directory.path().join("log"));
+    std::fs::write(&log_file, "").unwrap();
     command.current_dir(directory.path());
     command.args([
         "--config.file=prometheus.yml",
