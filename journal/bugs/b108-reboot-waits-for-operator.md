@@ -1,6 +1,7 @@
 # B108: after reboots, intact replicas wait for an operator
 
-Open, because no safe fix exists without state outside the restored image. A second tester checked the argument.
+Open for a power loss, because no safe fix exists without state outside the restored image. After an orderly shutdown,
+[the peers hold such state](../shutdown-tickets.md). A second tester checked the argument.
 
 - **Finder:** an independent tester (a model).
 - **Symptom:** with two nodes down and a third rebooted, or with one down and four rebooted, the group refuses requests until the absent nodes return or are declared lost.

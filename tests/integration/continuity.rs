@@ -165,6 +165,34 @@ fn restored_image_with_its_mark_file_completes_no_majority() {
     assert_main(&remote, &NODES, &oid);
 }
 
+#[test]
+fn site_reboots_beside_a_dead_node_but_its_restored_tickets_complete_no_majority() {
+    let cluster = TestCluster::start_private(&ARGUMENTS);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let site_nodes = [EAST_1, EAST_2];
+    advance_main(&local, &remote, EAST_1);
+    remote.wait_until_converged(EAST_1);
+    cluster.kill_nodes(&[FAR_1]);
+    let images = site_nodes.map(|node_name| {
+        cluster.run_admin(&format!("dev shutdown {node_name}"));
+        let image = create_directory();
+        copy_directory(get_machine_directory(&cluster, node_name), image.path());
+        fs::remove_file(image.path().join("node.log")).unwrap();
+        image
+    });
+    reboot_nodes(&cluster, &site_nodes);
+    cluster.run_admin(&format!("cluster wait {EAST_1} {EAST_2} --timeout {}s", TIMEOUT.as_secs()));
+    let oid = advance_main(&local, &remote, EAST_1);
+
+    // far-1 has neither that commit nor a mark that the images lack.
+    cluster.kill_nodes(&NODES);
+    site_nodes.iter().zip(&images).for_each(|(node_name, image)| boot_image(&cluster, node_name, image));
+    start_nodes(&cluster, &[EAST_1, EAST_2, FAR_1]);
+    repeat_assertion(|| assert_main_or_refusal(&remote, &[EAST_1, EAST_2, FAR_1], &oid));
+    cluster.restart_nodes(&NODES);
+    assert_main(&remote, &NODES, &oid);
+}
+
 fn check_copy_from_before_a_recovery(restore_copy: fn(&TestCluster, &str, &TempDir)) {
     let cluster = TestCluster::start_private(&ARGUMENTS);
     let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());

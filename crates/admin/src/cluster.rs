@@ -16,6 +16,7 @@ use crate::divergence::{DivergenceCommand, run_divergence_command};
 use crate::output::{Output, format_table};
 use crate::recovery::{DeclarationArguments, RecoveryArguments, declare_node_lost, recover_groups};
 use crate::repository::NameArgument;
+use crate::stop_check::check_stop;
 
 /// Exceeds the time for which a node waits for the reports of its peers.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(15);
@@ -27,7 +28,7 @@ pub enum ClusterCommand {
     Status,
     /// Wait until every seat has its final occupant and votes
     Wait {
-        /// Also wait until these nodes are ready members. A new node joins by itself when it starts
+        /// Wait until these nodes are ready members, and not for other nodes that are unreachable. A new node joins by itself when it starts
         #[arg(value_name = "NODE", value_parser = parse_node_name)]
         node_names: Vec<String>,
         #[command(flatten)]
@@ -43,6 +44,11 @@ pub enum ClusterCommand {
     Activate(NodeChange),
     /// Remove a node that holds no seat, once its successors vote
     Remove(NodeChange),
+    /// Fail unless every group keeps a majority without these nodes
+    CanStop {
+        #[arg(value_name = "NODE", required = true, value_parser = parse_node_name)]
+        node_names: Vec<String>,
+    },
     /// Let rebooted nodes continue without a node that stays unreachable
     DeclareLost(DeclarationArguments),
     /// Restart the groups that have lost three or more disks. Acknowledged updates may be lost
@@ -141,6 +147,7 @@ struct NodeReport {
     is_ready: bool,
     voting_seat_count: u64,
     joining_seat_count: u64,
+    incoming_seat_count: u64,
     missing_repository_count: u64,
     copied_bytes: u64,
     stored_bytes: u64,
@@ -235,6 +242,21 @@ impl ClusterStatus {
 
     fn count_copied_bytes(&self) -> u64 {
         self.nodes.iter().filter_map(|node| Some(node.report.as_ref()?.copied_bytes)).sum()
+    }
+
+    /// Returns whether `expected_names` are ready and have no incoming seat, and the cluster cannot settle because
+    /// other nodes with seats are unreachable.
+    fn awaits_only_other_nodes(&self, expected_names: &[String]) -> bool {
+        let is_complete = |node: &NodeStatus| {
+            let counts =
+                node.report.as_ref().map(|report| (report.voting_seat_count, report.incoming_seat_count));
+            node.get_health() == "ready" && counts == Some((node.seat_count, 0))
+        };
+        !expected_names.is_empty()
+            && expected_names
+                .iter()
+                .all(|name| self.nodes.iter().any(|node| node.name == *name && is_complete(node)))
+            && self.nodes.iter().any(|node| node.seat_count > 0 && node.report.is_none())
     }
 
     /// Describes the nodes that are not ready although they hold seats or are in `expected_names`.
@@ -341,7 +363,9 @@ fn wait_until_settled(
         };
         let status = ClusterStatus::deserialize(&value)?;
         let mut details = status.list_unready_nodes(node_names);
-        if status.is_settled && status.map_version >= min_map_version && details.is_empty() {
+        let is_complete =
+            (status.is_settled && details.is_empty()) || status.awaits_only_other_nodes(node_names);
+        if is_complete && status.map_version >= min_map_version {
             return Ok(value);
         }
         let (remaining_count, copied_bytes) =
@@ -376,6 +400,7 @@ pub(crate) fn run_cluster_command(client: &Client, output: Output, command: Clus
             let version = &response["cluster_version"];
             return output.print_result(&response, format_args!("cluster version {version} is active"));
         }
+        ClusterCommand::CanStop { node_names } => return check_stop(client, output, &node_names),
         ClusterCommand::DeclareLost(arguments) => return declare_node_lost(client, output, &arguments),
         ClusterCommand::Recover(arguments) => return recover_groups(client, output, &arguments),
         ClusterCommand::Divergence(command) => return run_divergence_command(client, output, command),

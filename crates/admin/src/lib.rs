@@ -11,6 +11,7 @@ mod history;
 mod output;
 mod recovery;
 mod repository;
+mod stop_check;
 mod token;
 mod transfer;
 mod verification;

@@ -26,8 +26,11 @@ const DECLARATION_CONDITION: &str = "No acknowledged update is lost if, in each 
 #[derive(clap::Args)]
 #[command(after_help = DECLARATION_CONDITION)]
 pub struct DeclarationArguments {
-    #[arg(value_name = "NODE", value_parser = parse_node_name)]
-    node_name: String,
+    #[arg(value_name = "NODE", value_parser = parse_node_name, required_unless_present = "site")]
+    node_name: Option<String>,
+    /// Declare all unreachable nodes of this site lost, in place of one node
+    #[arg(long, value_parser = parse_node_name, conflicts_with = "node_name")]
+    site: Option<String>,
     /// Confirm the declaration of a second member of a group, after which one restored image can lose updates
     #[arg(long)]
     accept_data_loss: bool,
@@ -85,13 +88,17 @@ pub(crate) fn declare_node_lost(
     output: Output,
     arguments: &DeclarationArguments,
 ) -> Result<()> {
-    let (name, request) = (&arguments.node_name, json!({"accept_data_loss": arguments.accept_data_loss}));
-    let response: Value =
-        client.call_api(Method::POST, &format!("cluster/nodes/{name}/declare-lost"), &request)?;
-    output.print_result(
-        &response,
-        format_args!("declared {name} lost; it rejoins by itself if it returns\n\n{DECLARATION_CONDITION}"),
-    )
+    let (path, message) = match (&arguments.node_name, &arguments.site) {
+        (Some(name), _) => (format!("nodes/{name}"), format!("declared {name} lost; it rejoins")),
+        (None, Some(site)) => {
+            (format!("sites/{site}"), format!("declared the unreachable nodes of {site} lost; each rejoins"))
+        }
+        (None, None) => unreachable!("clap requires NODE or --site"),
+    };
+    let request = json!({"accept_data_loss": arguments.accept_data_loss});
+    let response: Value = client.call_api(Method::POST, &format!("cluster/{path}/declare-lost"), &request)?;
+    output
+        .print_result(&response, format_args!("{message} by itself if it returns\n\n{DECLARATION_CONDITION}"))
 }
 
 pub(crate) fn recover_groups(client: &Client, output: Output, arguments: &RecoveryArguments) -> Result<()> {

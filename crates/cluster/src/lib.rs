@@ -55,7 +55,7 @@ pub use events::{EventCursor, EventPage, Events};
 pub use landing::{LandingRequest, LandingResult, Landings};
 pub use membership::{
     ClusterStatus, DedicatedGroup, Initialization, MembershipDriver, NodeCommand, NodeReport, NodeStatus,
-    initialize_node, request_founding,
+    StopCheck, initialize_node, request_founding,
 };
 pub use node::Cluster;
 pub use object_transfer::attachment::MAX_INLINE_PACK_SIZE;

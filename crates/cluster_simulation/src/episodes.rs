@@ -39,6 +39,27 @@ impl Simulation {
         wait_for_requests().await;
     }
 
+    /// Lets the first machine redeem a shutdown ticket in one half of a partition, and restores that ticket in the other.
+    pub async fn reuse_ticket(&self, machines: &[Rc<Machine>]) {
+        let (machine, others) = (&machines[0], &machines[1..]);
+        let half: BTreeSet<_> = others[..others.len() / 2].iter().map(|other| other.node).collect();
+        // A new process has no contact with `half`, so its ticket omits those nodes.
+        machine.kill_process();
+        self.isolate_nodes(half.clone());
+        machines.iter().for_each(|machine| machine.start_process(false));
+        wait_for_requests().await;
+        machine.shut_down_machine().await;
+        machine.create_image();
+        machine.start_process(false);
+        wait_for_requests().await;
+        if self.try_record_losses(&machines[..1], true) {
+            machine.restore_latest_image();
+            self.isolate_nodes(&half | &BTreeSet::from([machine.node]));
+            machine.start_process(false);
+            wait_for_requests().await;
+        }
+    }
+
     /// Recovers the cluster from one backup of the first machine, which is then restored from another.
     pub async fn recover_from_backup(&self, machines: &[Rc<Machine>]) -> Result<(), Violation> {
         machines[0].create_image();

@@ -24,6 +24,9 @@ pub enum Fault {
     /// Starts stopped nodes, some after `init`.
     Start,
     Shutdown,
+    /// Reboots machines with shutdown tickets, and creates images that contain them.
+    OrderlyReboot,
+    TicketReuse,
     Kill,
     Reboot,
     /// Affects every machine.
@@ -63,6 +66,8 @@ pub enum Fault {
 pub const FAULT_WEIGHTS: &[(Fault, u32)] = &[
     (Fault::Start, 16),
     (Fault::Shutdown, 2),
+    (Fault::OrderlyReboot, 5),
+    (Fault::TicketReuse, 1),
     (Fault::Kill, 6),
     (Fault::Reboot, 6),
     (Fault::PowerLoss, 2),
@@ -146,6 +151,14 @@ impl Simulation {
                     choose_item(&[Machine::kill_process, Machine::cut_power]),
                 );
             }
+            Fault::OrderlyReboot => {
+                let rebooted = &machines[..choose_item(&[1, 2, QUORUM_SIZE, machines.len()])];
+                for machine in rebooted {
+                    machine.shut_down_machine().await;
+                }
+                self.disrupt_machines(rebooted, Machine::create_image);
+            }
+            Fault::TicketReuse => self.reuse_ticket(&machines).await,
             Fault::Kill => self.disrupt_machines(minority, Machine::kill_process),
             Fault::Reboot => {
                 self.disrupt_machines(&machines[..sample_range(1..=QUORUM_SIZE)], Machine::cut_power)

@@ -177,6 +177,18 @@ impl Machine {
         Some(run_in_process(self.get_process()?, call(cluster)))
     }
 
+    /// Stops the node with a shutdown ticket, and clears the memory.
+    pub async fn shut_down_machine(&self) {
+        let shutdown = self.call_node(async |cluster| {
+            cluster.stop_node().await;
+            cluster.write_shutdown_ticket().await;
+        });
+        if let Some(shutdown) = shutdown {
+            shutdown.await;
+        }
+        self.cut_power();
+    }
+
     pub fn cut_power(&self) {
         self.kill_process();
         tracing::info!(node = self.name, "clearing the memory");
@@ -209,6 +221,15 @@ impl Machine {
     pub fn restore_random_image(&self, scope: Scope) {
         let image_count = self.state.borrow().image_count;
         let index = if sample_bool(0.5) { image_count - 1 } else { sample_range(0..image_count) };
+        self.restore_image(index, scope);
+    }
+
+    pub fn restore_latest_image(&self) {
+        let image_count = self.state.borrow().image_count;
+        self.restore_image(image_count - 1, Scope::WholeMachine);
+    }
+
+    fn restore_image(&self, index: usize, scope: Scope) {
         let (path, image_directory) =
             (self.erase_files(scope), self.directory.join(format!("image-{index}")));
         tracing::info!(node = self.name, index, "restoring an image");

@@ -16,6 +16,15 @@ pub const MUTATIONS: &[Mutation] = &[
         ]],
     },
     Mutation {
+        name: "ticket-is-redeemed-without-grants",
+        expectation: Unsafe,
+        substitutions: &[[
+            "membership/tickets/redemption",
+            "2 * verified_count > peers.len()",
+            "verified_count <= peers.len()",
+        ]],
+    },
+    Mutation {
         name: "recovery-accepts-any-backup-of-a-source",
         expectation: Unsafe,
         substitutions: &[

@@ -25,6 +25,8 @@ enum DevCommand {
     Up(UpArguments),
     /// Send SIGKILL to a node, which stays stopped
     Kill { node: String },
+    /// Stop a node as an orderly shutdown of its machine does. `start --reboot` follows it
+    Shutdown { node: String },
     /// Start a stopped node with whatever its data directory holds
     Start {
         node: String,
@@ -113,6 +115,7 @@ pub fn run_dev(arguments: DevArguments) -> Result<()> {
     match arguments.command {
         DevCommand::Up(up_arguments) => crate::up::run_cluster(&arguments.directory, &up_arguments),
         DevCommand::Kill { node } => cluster.kill_node(&node),
+        DevCommand::Shutdown { node } => cluster.shut_down_node(&node),
         DevCommand::Start { node, reboot, binary } => cluster.request_start(&node, reboot, binary),
         DevCommand::Pause { node } => cluster.pause_node(&node),
         DevCommand::Resume { node } => cluster.resume_node(&node),

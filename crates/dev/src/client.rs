@@ -40,6 +40,11 @@ impl DevCluster {
         self.execute_request(&Request::Kill(node_name.into()))
     }
 
+    /// Stops the node with a shutdown ticket. Fails if the node is stopped.
+    pub fn shut_down_node(&self, node_name: &str) -> Result<()> {
+        self.execute_request(&Request::Shutdown(node_name.into()))
+    }
+
     /// Does nothing if the node is running, and does not wait for `/readyz`.
     pub fn start_node(&self, node_name: &str) -> Result<()> {
         self.request_start(node_name, false, None)

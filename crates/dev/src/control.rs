@@ -18,6 +18,7 @@ const MAX_REQUEST_LENGTH: u64 = 1 << 20;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     Kill(String),
+    Shutdown(String),
     Start { node_name: String, is_reboot: bool, executable: Option<PathBuf> },
     Pause(String),
     Resume(String),

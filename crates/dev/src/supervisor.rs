@@ -254,6 +254,14 @@ pub(crate) async fn execute_request(
             wait_until(supervisor, |supervisor| Ok(pid.is_none() || supervisor.get_pid(&node_name) != pid))
                 .await?;
         }
+        Request::Shutdown(node_name) => {
+            let pid = supervisor.lock().signal_node(&node_name, Signal::USR1)?;
+            ensure!(pid.is_some(), "{node_name} is not running");
+            for signal in [Signal::TERM, Signal::CONT] {
+                supervisor.lock().signal_node(&node_name, signal)?;
+            }
+            wait_until(supervisor, |supervisor| Ok(supervisor.get_pid(&node_name) != pid)).await?;
+        }
         Request::Start { node_name, is_reboot, executable } => {
             let is_exiting = |supervisor: &Supervisor| {
                 supervisor.processes.get(&node_name).is_some_and(|process| process.is_exit_requested)

@@ -18,6 +18,7 @@ mod sources;
 mod state;
 #[cfg(test)]
 mod tests;
+mod tickets;
 pub mod token_id;
 mod update;
 mod versions;
@@ -39,6 +40,9 @@ pub use revocation::{
 pub use seats::{CopyKind, CopyTask, SeatTask};
 pub use sources::{SourceAssumption, SourceRole, Sources};
 pub use state::{Identity, Occupancy, Phase, State};
+pub use tickets::{
+    Grant, GrantRequest, GrantResponses, PeerContact, RedemptionStep, ShutdownTicket, TicketState,
+};
 pub use update::StateUpdate;
 pub use versions::{UpgradeBlocker, Versions};
 pub use view::View;

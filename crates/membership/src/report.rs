@@ -38,6 +38,10 @@ pub struct Report {
     /// The durable position of the sender's revocation log, which the host sets.
     #[serde(with = "refquorum_types::added_field")]
     pub revocation_position: BatchPosition,
+    #[serde(with = "refquorum_types::added_field")]
+    pub continuity_id: u64,
+    #[serde(with = "refquorum_types::added_field")]
+    pub(crate) has_pending_ticket: bool,
 }
 
 impl Report {
@@ -94,6 +98,8 @@ impl View {
             supported_version: ClusterVersion::NEWEST,
             versions: self.state.get_versions(),
             revocation_position: BatchPosition::default(),
+            continuity_id: self.state.get_continuity_id(),
+            has_pending_ticket: self.state.has_pending_ticket(),
         }
     }
 

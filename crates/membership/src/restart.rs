@@ -62,6 +62,12 @@ impl State {
                  map_version={map_version} and promised_version={promised_version}"
             )));
         }
+        // An image from before the promise could still redeem the ticket, and then vote.
+        if self.has_pending_ticket() {
+            return Err(MembershipError::Conflict(format!(
+                "cannot promise version={version}: the node has a pending shutdown ticket"
+            )));
+        }
         self.restart.promised_version = version;
         Ok(self.restart.accepted_map.clone())
     }
@@ -116,7 +122,8 @@ impl View {
             || absent_members.iter().any(|node| !base.lost_nodes.contains(node))
             || occupants.iter().any(|node| test_member(*node, &|report| report.has_pending_restart));
         let has_same_map = |node: &NodeId| test_member(*node, &|report| report.map_version == base.version);
-        if !is_needed || !members.iter().all(has_same_map) {
+        let is_redeeming = |node: &NodeId| test_member(*node, &|report| report.has_pending_ticket);
+        if !is_needed || !members.iter().all(has_same_map) || members.iter().any(is_redeeming) {
             return None;
         }
         Some(RestartPlan { base, members, declared_nodes })

@@ -7,7 +7,7 @@ use refquorum_placement::ClusterMap;
 use refquorum_types::{Epoch, GroupId, NodeId, RepositoryId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Continuity, Declaration, Founding, Mark, RestartState, Revocations};
+use crate::{Continuity, Declaration, Founding, Mark, RestartState, Revocations, TicketState};
 
 /// The identity of the data directory. It lasts as long as the node can prove that it has lost no vote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,6 +128,7 @@ pub struct State {
     pub declarations: BTreeSet<Declaration>,
     /// The generations of the recoveries to which this data directory has reported its data.
     pub reported_generations: BTreeSet<u64>,
+    pub tickets: TicketState,
 }
 
 impl State {
@@ -151,8 +152,9 @@ impl State {
     }
 
     /// Makes this node a new occupant of all its seats. It keeps its data as a source for the merges.
-    fn replace_identity(&mut self, random_id: u64) {
+    pub(crate) fn replace_identity(&mut self, random_id: u64) {
         self.identity = Identity { storage_id: random_id, is_registered: false };
+        self.tickets = TicketState::default();
     }
 
     pub fn handle_start(&mut self, node_id: NodeId, continuity: Continuity, random_id: u64) {
@@ -168,7 +170,9 @@ impl State {
             self.mark_rolled_back(|_| true);
             self.forbid_founding();
         }
-        if continuity != Continuity::Verified {
+        self.remove_outdated_ticket();
+        let awaits_redemption = continuity == Continuity::Unverified && self.has_pending_ticket();
+        if continuity != Continuity::Verified && !awaits_redemption {
             self.replace_identity(random_id);
         }
     }
@@ -208,6 +212,12 @@ impl State {
 
     /// Adopts `map`, which is newer and of the same cluster.
     pub(crate) fn adopt_map(&mut self, node_id: NodeId, map: Arc<ClusterMap>, random_id: u64) {
+        // A recovery identifies its sources by storage id, which all images with a ticket share.
+        let list_generations =
+            |map: &ClusterMap| Vec::from_iter(map.recoveries.values().map(|recovery| recovery.generation));
+        if self.map.as_deref().map(list_generations) != Some(list_generations(&map)) {
+            self.discard_ticket(random_id);
+        }
         self.finish_founding(node_id, &map);
         self.release_seats(node_id, &map);
         self.enter_generations(node_id, &map);

@@ -13,7 +13,7 @@ pub struct View {
     pub state: State,
     /// The epoch of the latest recovery of any group.
     pub recovery_epoch: Option<Epoch>,
-    /// Whether the map names this node with its current storage.
+    /// Whether the map names this node with its current storage, and no shutdown ticket is pending.
     is_registered: bool,
     pub voting_groups: GroupSet,
     /// Those of `voting_groups` that have missing repositories.
@@ -52,6 +52,7 @@ impl View {
             node_id,
             revision,
             is_registered: !is_suspended
+                && !state.has_pending_ticket()
                 && node.is_some_and(|node| node.storage_id == state.identity.storage_id),
             recovery_epoch: map
                 .iter()

@@ -315,6 +315,8 @@ async fn serve_admin_route(call: &Call<'_>, route: AdminRoute<'_>) -> Result<Res
         AdminRoute::DrainNode(name) => cluster::drain_node(call, name).await,
         AdminRoute::ReplaceNode(name) => cluster::replace_node(call, name).await,
         AdminRoute::DeclareNodeLost(name) => cluster::declare_node_lost(call, name).await,
+        AdminRoute::DeclareSiteLost(site) => cluster::declare_site_lost(call, site).await,
+        AdminRoute::CheckStop => cluster::check_stop(call),
         AdminRoute::ActivateNode(name) => cluster::activate_node(call, name).await,
         AdminRoute::RemoveNode(name) => cluster::remove_node(call, name).await,
         AdminRoute::UpgradeCluster => cluster::upgrade_cluster(call).await,

@@ -52,9 +52,11 @@ impl Server {
 }
 
 /// Runs a node until SIGTERM or SIGINT. A second signal skips the wait for requests in progress.
+/// An earlier SIGUSR1 announces a shutdown of the machine, for which the node writes a shutdown ticket.
 pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     let install_handler = |kind| signal(kind).map_err(NodeError::Signal);
     let mut hangups = install_handler(SignalKind::hangup())?;
+    let mut machine_shutdowns = install_handler(SignalKind::user_defined1())?;
     let token_keys = TokenKeys::load_file(&config.token_key_file)?;
     let tls_acceptor = config.http.tls.as_ref().map(load_acceptor).transpose()?.map(RwLock::new);
     let address = config.http.listen_address;
@@ -124,5 +126,8 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     }
     acceptor.abort();
     server.cluster.stop_node().await;
+    if tokio::time::timeout(Duration::ZERO, machine_shutdowns.recv()).await.is_ok() {
+        server.cluster.write_shutdown_ticket().await;
+    }
     Ok(())
 }

@@ -7,6 +7,7 @@ pub(crate) mod reachability;
 pub(crate) mod relays;
 pub(crate) mod revocation;
 pub(crate) mod state;
+pub(crate) mod ticket_file;
 pub(crate) mod version_gate;
 pub(crate) mod witness;
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
-use refquorum_membership::{Mark, PeerObserver, Report, ReportClass, RunPosition};
+use refquorum_membership::{Mark, PeerContact, PeerObserver, Report, ReportClass, RunPosition};
 use refquorum_storage::Storage;
 use refquorum_types::{ClusterVersion, NodeId};
 use tokio::time::Instant;
@@ -21,6 +21,8 @@ const FOREIGN_PEER_LIFETIME: Duration = Duration::from_secs(10);
 
 pub(crate) struct Peers {
     pub(crate) reports: RwLock<HashMap<NodeId, (Report, ReportClass)>>,
+    /// The continuity id in the latest report of each peer, with the time of that report.
+    pub(crate) continuity_ids: Mutex<BTreeMap<NodeId, (u64, Instant)>>,
     pub(crate) marks: Mutex<BTreeMap<NodeId, Mark>>,
     /// Its lock also orders the updates of the transport's peer list.
     pub(crate) address_overrides: Mutex<BTreeMap<NodeId, AddressOverride>>,
@@ -34,6 +36,7 @@ impl Peers {
     pub fn load_stored(storage: &Storage) -> io::Result<Self> {
         Ok(Self {
             reports: RwLock::default(),
+            continuity_ids: Mutex::default(),
             marks: Mutex::new(read_metadata(storage, PEER_MARKS_KEY)?.unwrap_or_default()),
             address_overrides: Mutex::default(),
             has_seen_foreign_peer: AtomicBool::new(false),
@@ -47,6 +50,13 @@ impl Peers {
         reports
             .get(&node)
             .is_some_and(|(report, class)| *class != ReportClass::ForeignCluster && predicate(report))
+    }
+
+    pub fn list_contacts(&self) -> BTreeMap<NodeId, PeerContact> {
+        let ids = self.continuity_ids.lock();
+        ids.iter()
+            .map(|(&peer, &(continuity_id, time))| (peer, PeerContact { continuity_id, age: time.elapsed() }))
+            .collect()
     }
 
     pub fn get_supported_version(&self, node: NodeId) -> Option<ClusterVersion> {

@@ -15,6 +15,7 @@ use super::Membership;
 use super::marks::Marks;
 use super::peers::Peers;
 use super::revocation::RevocationStore;
+use super::ticket_file::TicketFile;
 use crate::StartError;
 use crate::context::read_metadata;
 use crate::encoding::{decode_value, encode_value};
@@ -28,6 +29,7 @@ const RESTART_KEY: &[u8] = b"restart";
 /// The key `declarations` of format 3 is ignored, because their nodes may have returned.
 const DECLARATIONS_KEY: &[u8] = b"pending_declarations";
 const GENERATIONS_KEY: &[u8] = b"reported_generations";
+const TICKETS_KEY: &[u8] = b"shutdown_tickets";
 const OCCUPANCY_KEY_PREFIX: &[u8] = b"occupancy/";
 
 /// Changes the state, and returns the callback that reports the result.
@@ -51,6 +53,7 @@ pub(crate) fn load_state(storage: &Storage) -> io::Result<State> {
         restart: read_metadata(storage, RESTART_KEY)?.unwrap_or_default(),
         declarations: read_metadata(storage, DECLARATIONS_KEY)?.unwrap_or_default(),
         reported_generations: read_metadata(storage, GENERATIONS_KEY)?.unwrap_or_default(),
+        tickets: read_metadata(storage, TICKETS_KEY)?.unwrap_or_default(),
     })
 }
 
@@ -92,6 +95,10 @@ pub(crate) fn append_changes(storage: &Storage, old: &State, new: &State) {
     if new.identity != old.identity && new.identity.is_registered {
         put_value(storage, IDENTITY_KEY, Some(&new.identity));
     }
+    // This follows the identity, because a witness would verify the old one without its discarded ticket.
+    if new.tickets != old.tickets {
+        put_value(storage, TICKETS_KEY, Some(&new.tickets));
+    }
 }
 
 impl Membership {
@@ -108,8 +115,15 @@ impl Membership {
         storage.raise_format(stored_state.get_versions().prepared)?;
         let mut state = stored_state.clone();
         let (marks, continuity) = Marks::begin_run(config, storage, state.identity.storage_id, environment)?;
+        if let Some(file) = TicketFile::read_file(&config.data_directory)
+            && marks.is_in_history(&file.mark, storage)
+        {
+            state.import_ticket(file.ticket);
+        }
+        state.handle_start(node_id, continuity, environment.generate_random());
         match continuity {
             _ if state.map.is_none() => tracing::info!("the data directory is new; waiting for the peers"),
+            _ if state.has_pending_ticket() => tracing::info!("redeeming the shutdown ticket before voting"),
             Continuity::Verified => {}
             Continuity::Unverified => {
                 let witness_file = config.witness_file.display();
@@ -120,7 +134,6 @@ impl Membership {
                 tracing::error!(%mark_file, "the data directory is older than its mark; rebuilding from the peers");
             }
         }
-        state.handle_start(node_id, continuity, environment.generate_random());
         append_changes(storage, &stored_state, &state);
         let position = storage.get_last_position();
         storage.wait_until_indexed(position).await;

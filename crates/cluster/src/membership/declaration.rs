@@ -44,17 +44,63 @@ impl MembershipDriver {
                 "node {name:?} is reachable, so it cannot be declared lost"
             )));
         }
+        self.declare_nodes_lost(credential, &map, &[node], accepts_data_loss).await
+    }
+
+    /// Like [`Self::declare_node_lost`], for all unreachable nodes of `site`.
+    pub async fn declare_site_lost(
+        self: &Arc<Self>,
+        credential: Credential,
+        site: &str,
+        accepts_data_loss: bool,
+    ) -> Result<u64> {
+        let (map, view) = (self.context.require_map()?, self.context.membership.get_view());
+        let mut nodes: Vec<_> =
+            map.nodes.iter().filter(|node| node.site == site).map(|node| node.id).collect();
+        if nodes.is_empty() {
+            return Err(Error::InvalidRequest(format!("site {site:?} is not in the cluster map")));
+        }
+        nodes.retain(|node| !view.is_reachable(&*self.context, *node));
+        if nodes.is_empty() {
+            return Err(Error::InvalidRequest(format!(
+                "every node of site {site:?} is reachable, so none can be declared lost"
+            )));
+        }
+        self.declare_nodes_lost(credential, &map, &nodes, accepts_data_loss).await
+    }
+
+    async fn declare_nodes_lost(
+        self: &Arc<Self>,
+        credential: Credential,
+        map: &ClusterMap,
+        nodes: &[NodeId],
+        accepts_data_loss: bool,
+    ) -> Result<u64> {
+        let context = &*self.context;
         let edit = |map: &ClusterMap| {
-            Ok(Some(context.membership.get_view().add_declaration(context, map, node, accepts_data_loss)?))
+            let view = context.membership.get_view();
+            let declare_node =
+                |map, node: &NodeId| view.add_declaration(context, &map, *node, accepts_data_loss);
+            Ok(Some(nodes.iter().try_fold(map.clone(), declare_node)?))
         };
         match self.update_map(credential, edit).await {
             Err(Error::NoQuorum(_)) => {}
             result => return result,
         }
-        if !map.lost_nodes.contains(&node) {
-            let declaration =
-                Declaration::new(&map, node, accepts_data_loss).expect("the map lists the node");
-            self.record_declaration(&view, &map, declaration).await?;
+        let declarations: Vec<_> = (nodes.iter().filter(|node| !map.lost_nodes.contains(node)))
+            .map(|node| Declaration::new(map, *node, accepts_data_loss).expect("the map lists the node"))
+            .collect();
+        let view = context.membership.get_view();
+        // Declarations that conflict with each other are refused before any is stored.
+        let mut state = view.state.clone();
+        declarations.iter().try_for_each(|declaration| state.declare_node_lost(*declaration))?;
+        for (stored_count, declaration) in declarations.into_iter().enumerate() {
+            self.record_declaration(&view, map, declaration).await.map_err(|error| match stored_count {
+                0 => error,
+                _ => Error::OutcomeUnknown(format!(
+                    "only {stored_count} of the nodes are declared lost: {error}"
+                )),
+            })?;
         }
         Ok(map.version)
     }

@@ -10,12 +10,14 @@ mod rebalancer;
 mod registration;
 pub(crate) mod removals;
 mod revocation;
+mod stop_check;
 pub(crate) mod synchronization;
 #[cfg(test)]
 mod tests;
+mod tickets;
 mod upgrade;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use crate::NodeContext;
 use crate::object_transfer::ObjectTransfer;
@@ -24,6 +26,7 @@ use crate::rpc::{Router, Service};
 pub use administration::{ClusterStatus, DedicatedGroup, NodeCommand, NodeReport, NodeStatus};
 pub use founding::{Initialization, initialize_node, request_founding};
 use registration::RegistrationQueue;
+pub use stop_check::StopCheck;
 
 /// Changes the membership state: follows and edits the cluster map, and copies and removes seats.
 pub struct MembershipDriver {
@@ -31,6 +34,8 @@ pub struct MembershipDriver {
     pub(crate) transfer: Arc<ObjectTransfer>,
     pub(crate) replicas: Arc<ReplicaHost>,
     registrations: RegistrationQueue,
+    /// Identifies this process in the redemption of shutdown tickets. This node never stores it.
+    process_nonce: OnceLock<u64>,
     revocations: revocation::RevocationTasks,
     /// After a power loss, all peers ask for the digests of many groups at once.
     pub(crate) digest_scan_permits: tokio::sync::Semaphore,
@@ -49,6 +54,7 @@ impl Service for MembershipDriver {
         revocation::add_routes(self, router);
         router.add_rpc::<synchronization::FetchState>(self);
         router.add_rpc::<synchronization::OfferState>(self);
+        router.add_rpc::<tickets::GrantTicket>(self);
     }
 }
 
@@ -60,6 +66,7 @@ impl MembershipDriver {
             transfer: replicas.transfer.clone(),
             replicas,
             registrations: RegistrationQueue::default(),
+            process_nonce: OnceLock::new(),
             revocations: Default::default(),
         }
     }
@@ -77,4 +84,7 @@ pub(crate) fn start_jobs(driver: &Arc<MembershipDriver>) {
     revocation::start_jobs(driver);
     context.spawn_job(rebalancer::REBALANCER_JOB, driver, MembershipDriver::rebalance_seats);
     context.spawn_job(upgrade::UPGRADE_JOB, driver, MembershipDriver::advance_upgrade);
+    if context.membership.get_view().state.has_pending_ticket() {
+        context.spawn_job(tickets::REDEMPTION_JOB, driver, MembershipDriver::run_redemption);
+    }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use refquorum_membership::{Mark, Report, ReportClass};
 use refquorum_transport::Peer;
 use refquorum_types::NodeId;
+use tokio::time::Instant;
 
 use super::MembershipDriver;
 use crate::cluster_view::peers::{AddressOverride, PEER_MARKS_KEY};
@@ -45,6 +46,9 @@ impl MembershipDriver {
         membership.peer_versions.record_report(sender, versions);
         if class != ReportClass::ForeignCluster && view.state.map.is_some() {
             membership.revocations.observe_position(sender, report.revocation_position);
+        }
+        if class != ReportClass::ForeignCluster {
+            membership.peers.continuity_ids.lock().insert(sender, (report.continuity_id, Instant::now()));
         }
         let is_voter = report.can_vote;
         membership.peers.reports.write().insert(sender, (report, class));

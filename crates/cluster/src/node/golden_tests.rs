@@ -5,13 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use refquorum_git::{EntryHeader, PackManifest};
 use refquorum_golden::{Samples, register_type};
 use refquorum_membership::{
-    Declaration, Founding, Identity, Mark, Occupancy, RestartState, Revocations, RunHistory,
+    Declaration, Founding, Identity, Mark, Occupancy, RestartState, Revocations, RunHistory, TicketState,
 };
 use refquorum_replication::{Cursor, Divergence, StoredRegister, TransactionId, Vote};
 use refquorum_storage::OfferedPack;
 use refquorum_types::{Epoch, GroupId, LogPosition, NodeId, ObjectId, RefName, RepositoryId};
 use serde_json::json;
 
+use crate::cluster_view::ticket_file::TicketFile;
 use crate::object_transfer::fetch::PackRequest;
 use crate::object_transfer::pushed_pack::PushedPackId;
 use crate::replica_host::frames::Envelope;
@@ -31,6 +32,8 @@ register_type!("revocations", Revocations);
 register_type!("occupancy", Occupancy);
 register_type!("restart", RestartState);
 register_type!("declarations", BTreeSet<Declaration>);
+register_type!("shutdown-tickets", TicketState);
+register_type!("ticket-file", TicketFile);
 register_type!("run-history", RunHistory);
 register_type!("peer-marks", BTreeMap<NodeId, Mark>);
 register_type!("register", StoredRegister);

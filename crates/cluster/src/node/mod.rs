@@ -149,6 +149,16 @@ impl Cluster {
         self.context.run_blocking(move || storage.close_storage()).await;
     }
 
+    /// Follows [`Self::stop_node`] at a shutdown of the machine, so that the next start needs no merge.
+    pub async fn write_shutdown_ticket(&self) {
+        let membership = self.membership.clone();
+        match self.context.run_blocking(move || membership.write_ticket()).await {
+            Ok(true) => tracing::info!("wrote a shutdown ticket"),
+            Ok(false) => tracing::info!("only a voter of cluster version 7 writes a shutdown ticket"),
+            Err(error) => tracing::warn!(%error, "cannot write a shutdown ticket"),
+        }
+    }
+
     /// Reads the peer certificate files again, for new connections.
     pub fn reload_credentials(&self) -> Result<(), StartError> {
         Ok(self.context.transport.reload_credentials(&read_credentials(&self.context.config)?)?)

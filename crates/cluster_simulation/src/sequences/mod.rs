@@ -12,6 +12,7 @@ mod renames;
 mod retention;
 mod revocations;
 mod seats;
+mod tickets;
 mod tokens;
 mod truncations;
 pub mod upgrade;

@@ -1,7 +1,7 @@
 //! Describes the cluster and changes its membership. `docs/membership.md` lists the fields of the status.
 
 use http::StatusCode;
-use refquorum_cluster::NodeCommand;
+use refquorum_cluster::{NodeCommand, StopCheck};
 use refquorum_types::GroupId;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -49,6 +49,16 @@ struct LossDeclaration {
     /// Permits the declaration although another member of one of the node's groups is already declared lost.
     #[serde(default)]
     accept_data_loss: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+struct StopReport {
+    /// Whether every group keeps a majority.
+    can_stop: bool,
+    /// The groups that would have no majority.
+    groups: Vec<u32>,
+    /// Their other occupants that are unreachable or do not vote.
+    nonvoting_nodes: Vec<String>,
 }
 
 fn build_change_response(map_version: u64) -> Response {
@@ -107,6 +117,38 @@ pub(crate) async fn declare_node_lost(call: &Call<'_>, node: &str) -> Result<Res
         ))
     })
     .await
+}
+
+/// Declare all unreachable nodes of a site lost, under the conditions for one node. Needs an admin token and the
+/// header `Refquorum-Signature`.
+#[utoipa::path(post, path = "/cluster/sites/{site}/declare-lost", request_body = LossDeclaration, responses(
+    (status = 200, description = "The merges continue in the background", body = MapChange),
+))]
+pub(crate) async fn declare_site_lost(call: &Call<'_>, site: &str) -> Result<Response> {
+    call.run_signed_handler(async {
+        let LossDeclaration { accept_data_loss } = call.parse_json().await?;
+        Ok(build_change_response(
+            call.server.cluster.membership.declare_site_lost(call.credential, site, accept_data_loss).await?,
+        ))
+    })
+    .await
+}
+
+/// Check whether every group keeps a majority without some nodes. Needs an admin token.
+#[utoipa::path(get, path = "/cluster/can-stop", params(
+    ("nodes" = String, Query, description = "Node names, separated by commas"),
+), responses(
+    (status = 200, description = "The result by the called node's latest heartbeats", body = StopReport),
+))]
+pub(crate) fn check_stop(call: &Call<'_>) -> Result<Response> {
+    let names: String = call
+        .parse_parameter("nodes")?
+        .ok_or_else(|| refquorum_cluster::Error::InvalidRequest("the parameter nodes is required".into()))?;
+    let StopCheck { groups, nonvoting_nodes } =
+        call.server.cluster.membership.check_stop(names.split(','))?;
+    let report =
+        StopReport { can_stop: groups.is_empty(), groups, nonvoting_nodes: Vec::from_iter(nonvoting_nodes) };
+    Ok(build_json_response(StatusCode::OK, &report))
 }
 
 /// Let a draining or dead node hold seats again. Needs an admin token.

@@ -54,6 +54,8 @@ use crate::route::Route;
         cluster::drain_node,
         cluster::replace_node,
         cluster::declare_node_lost,
+        cluster::declare_site_lost,
+        cluster::check_stop,
         cluster::activate_node,
         cluster::remove_node,
         cluster::recover_groups,
