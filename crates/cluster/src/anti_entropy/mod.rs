@@ -298,3 +298,31 @@ impl AntiEntropy {
 pub(crate) fn start_jobs(anti_entropy: &Arc<AntiEntropy>) {
     anti_entropy.context.spawn_job(ANTI_ENTROPY_JOB, anti_entropy, AntiEntropy::poll_peers);
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_node::TestNode;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn logs_a_cursor_only_after_many_changes() {
+        let nodes = TestNode::start_cluster().await;
+        TestNode::create_repository(&nodes[..1]).await;
+        let (source, anti_entropy) = (&nodes[0].cluster.context, &nodes[1].cluster.anti_entropy);
+        source.storage.wait_until_indexed(source.storage.get_last_position()).await;
+        let storage = &anti_entropy.context.storage;
+        let key = [CURSOR_KEY_PREFIX, &source.node_id.0.to_be_bytes()].concat();
+        for (unlogged_weight, expected) in [(0, false), (MAX_UNLOGGED_WEIGHT - 1, true)] {
+            let state = PollState { cursor: ChangeCursor::default(), skipped: None, unlogged_weight };
+            // A loaded machine can make the peer unresponsive for a moment.
+            let merge_changes = async {
+                while anti_entropy.merge_peer_changes(source.node_id, Some(state)).await.is_err() {
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                }
+            };
+            tokio::time::timeout(Duration::from_mins(1), merge_changes).await.unwrap();
+            storage.wait_until_indexed(storage.get_last_position()).await;
+            assert_eq!(storage.get_metadata(&key).unwrap().is_some(), expected);
+        }
+    }
+}

@@ -72,3 +72,35 @@ impl Drop for PendingRead<'_> {
         (load.updated_at, load.pending_count) = (now, load.pending_count - 1);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_node::{TestNode, wait_until};
+
+    #[tokio::test(start_paused = true)]
+    async fn follows_silence_and_refusals_and_then_decays() {
+        let (loads, peer) = (PeerLoads::default(), NodeId(1));
+        let estimate_milliseconds = || loads.estimate_latency(peer, Instant::now()).as_millis();
+        let read = loads.start_read(peer);
+        tokio::time::advance(Duration::from_millis(300)).await;
+        assert_eq!(estimate_milliseconds(), 300);
+        drop(read);
+        assert_eq!(estimate_milliseconds(), 3);
+        (0..20).for_each(|_| loads.start_read(peer).has_failed = true);
+        assert_eq!(estimate_milliseconds(), 48);
+        tokio::time::advance(4 * DECAY_TIME).await;
+        assert_eq!(estimate_milliseconds(), 0);
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn ranks_a_replica_with_a_backlog_last() {
+        let nodes = TestNode::start_cluster().await;
+        let (context, group) = (&nodes[0].cluster.context, refquorum_types::GroupId(0));
+        for peer in nodes[1..].iter().map(|node| node.cluster.context.node_id) {
+            let _reads: Vec<_> = (0..50_000).map(|_| context.peer_loads.start_read(peer)).collect();
+            wait_until("the loaded peer is last", || context.list_proxy_targets(group).get(3) == Some(&peer))
+                .await;
+        }
+    }
+}
