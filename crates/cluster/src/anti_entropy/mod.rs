@@ -308,7 +308,10 @@ mod tests {
     async fn logs_a_cursor_only_after_many_changes() {
         let nodes = TestNode::start_cluster().await;
         TestNode::create_repository(&nodes[..1]).await;
-        let (source, anti_entropy) = (&nodes[0].cluster.context, &nodes[1].cluster.anti_entropy);
+        let (source, anti_entropy) = (
+            &nodes[0].cluster.context,
+            Arc::new(AntiEntropy::new(nodes[1].cluster.repositories.replicas.clone())),
+        );
         source.storage.wait_until_indexed(source.storage.get_last_position()).await;
         let storage = &anti_entropy.context.storage;
         let key = [CURSOR_KEY_PREFIX, &source.node_id.0.to_be_bytes()].concat();
