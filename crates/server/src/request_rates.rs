@@ -75,9 +75,9 @@ impl RequestRates {
     }
 
     pub fn list_busiest(&self, is_hot: impl Fn(&str) -> bool) -> Vec<RepositoryLoad> {
-        let mut entries: Vec<_> = self.rates_by_name.iter().collect();
+        let mut entries: Vec<_> = self.rates_by_name.iter().map(|(name, rates)| (&**name, rates)).collect();
         entries.sort_unstable_by_key(|(name, rates)| (std::cmp::Reverse(rates.compute_cost()), *name));
-        let describe_load = |(name, rates): (&Box<str>, &Rates)| RepositoryLoad {
+        let describe_load = |(name, rates): (&str, &Rates)| RepositoryLoad {
             name: name.to_string(),
             reads_per_second: rates.reads_per_second,
             writes_per_second: rates.writes_per_second,
