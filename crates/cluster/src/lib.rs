@@ -68,6 +68,7 @@ pub use refquorum_membership::token_id;
 pub use refquorum_replication::Selector;
 pub use refquorum_storage::Pin;
 pub use replica_host::intents::ProxiedWrite;
+pub use replica_host::read_scope::collect_reads;
 pub use repository::audit::UnclonableRef;
 pub use repository::{
     CatalogRequest, ConfirmedRepository, HistoryCursor, HistoryPage, MAX_BRANCH_TIP_COUNT, PurgeScope,

@@ -47,7 +47,7 @@ pub use command::{Authorization, Command, Guard, Rejection, UpdateOutcome, Updat
 pub use divergence::{DiscardedWrite, Divergence, KnownWrite};
 pub use host::{Cursor, FetchKind, FetchRequest, Host, Record, StoredState, Timestamp};
 pub use message::{AcceptTime, Message, Submission, Unconfirmed, Vote};
-pub use reader::{ReadError, Selector};
+pub use reader::{ReadError, ReadOptions, Selector};
 pub use registers::{Register, Registers, Sequence, StoredRegister, Value};
 pub use replaced_values::{ReplacedValue, ReplacementCause};
 pub use replica::Replica;

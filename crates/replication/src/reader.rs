@@ -17,6 +17,9 @@ use crate::{Host, MAX_SMALL_WEIGHT, Replica, Sequence, Settings, Timestamp, Tran
 const MAX_BARRIER_COUNT: usize = 128;
 /// After a barrier for this many selectors, the next one waits longest, which leaves more CPU to the reads.
 const MIN_BUSY_SELECTOR_COUNT: usize = 24;
+/// Bounds the barriers that a far replica has in flight, unless they are expedited.
+const BARRIERS_PER_ROUND_TRIP: u32 = 12;
+static T_FAR: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("T_FAR").map_or(100, |v| v.parse().unwrap())); //TUNE
 
 /// The registers that a read covers.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,6 +42,18 @@ pub enum ReadError {
     NotVoter,
     #[error("the replicas have diverged; an operator must run `refquorum cluster divergence list`")]
     Diverged,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ReadOptions {
+    /// Whether a replica that is far behind catches up instead of failing the read.
+    pub waits_while_lagging: bool,
+    /// Whether the barrier may wait up to `deferred_barrier_interval` for further reads to share it.
+    pub is_deferrable: bool,
+}
+
+impl ReadOptions {
+    pub const WAITING: Self = Self { waits_while_lagging: true, is_deferrable: false };
 }
 
 enum Waiter<T> {
@@ -148,14 +163,21 @@ impl<T> Reads<T> {
 }
 
 impl<H: Host> Replica<H> {
-    /// Starts a linearizable read. Its snapshot is current for the selected registers only.
-    pub fn start_read(
+    /// Starts linearizable reads that share a barrier. Each snapshot is current for its selected registers only.
+    pub fn start_reads(
         &mut self,
-        selectors: SmallVec<[Selector; 2]>,
-        waits_while_lagging: bool,
-        token: H::ReadToken,
+        reads: impl IntoIterator<Item = (SmallVec<[Selector; 2]>, ReadOptions, H::ReadToken)>,
     ) {
-        self.run_step(|replica| replica.queue_read(selectors, Waiter::Caller { token, waits_while_lagging }));
+        self.run_step(|replica| {
+            for (selectors, ReadOptions { waits_while_lagging, is_deferrable }, token) in reads {
+                let deferred_send_at = replica.reads.deferred_send_at;
+                replica.queue_read(selectors, Waiter::Caller { token, waits_while_lagging });
+                if is_deferrable {
+                    replica.reads.deferred_send_at = deferred_send_at;
+                    replica.reads.has_unsent_deferrable_read = true;
+                }
+            }
+        });
     }
 
     /// Sends the barrier of the waiting reads now, instead of after the interval between barriers.
@@ -164,21 +186,6 @@ impl<H: Host> Replica<H> {
             if !replica.reads.unsent.is_empty() {
                 replica.reads.send_at = None;
             }
-        });
-    }
-
-    /// Like [`Self::start_read`], but waits up to `deferred_barrier_interval` to share a barrier with other reads.
-    pub fn start_deferrable_read(
-        &mut self,
-        selectors: SmallVec<[Selector; 2]>,
-        waits_while_lagging: bool,
-        token: H::ReadToken,
-    ) {
-        self.run_step(|replica| {
-            let deferred_send_at = replica.reads.deferred_send_at;
-            replica.queue_read(selectors, Waiter::Caller { token, waits_while_lagging });
-            replica.reads.deferred_send_at = deferred_send_at;
-            replica.reads.has_unsent_deferrable_read = true;
         });
     }
 
@@ -273,6 +280,7 @@ impl<H: Host> Replica<H> {
             ..MIN_BUSY_SELECTOR_COUNT => (round_trip / 4).clamp(min_barrier_interval, max_barrier_interval),
             _ => max_barrier_interval,
         };
+        let interval = interval.max(round_trip / *T_FAR);
         self.reads.send_at = Some(self.now + interval);
         self.reads.deferred_send_at = std::mem::take(&mut self.reads.has_unsent_deferrable_read)
             .then(|| self.now + self.settings.deferred_barrier_interval);

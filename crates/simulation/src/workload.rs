@@ -6,7 +6,7 @@ use bytes::{Buf, BufMut, Bytes};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use refquorum_replication::{
-    Command, Guard, Host, Priority, Selector, Transaction, TransactionId, UpdateRequest, Value,
+    Command, Guard, Host, Priority, ReadOptions, Selector, Transaction, TransactionId, UpdateRequest, Value,
 };
 use refquorum_types::{ObjectId, RefName};
 
@@ -127,10 +127,8 @@ impl Simulation {
         let selectors = std::iter::once(selector).collect();
         let read_variant = self.scenario.varies_reads.then_some(id % 4);
         self.call_replica(node, |replica| {
-            match read_variant {
-                Some(0) => replica.start_deferrable_read(selectors, waits_while_lagging, id),
-                _ => replica.start_read(selectors, waits_while_lagging, id),
-            }
+            let options = ReadOptions { waits_while_lagging, is_deferrable: read_variant == Some(0) };
+            replica.start_reads([(selectors, options, id)]);
             if read_variant == Some(1) {
                 replica.expedite_barrier();
             }

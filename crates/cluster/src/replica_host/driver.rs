@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::MutexGuard;
 use refquorum_replication::{
-    Divergence, FetchKind, MAX_SMALL_WEIGHT, Message, Priority, ReadError, Registers, Replica, Selector,
+    Divergence, FetchKind, MAX_SMALL_WEIGHT, Message, Priority, ReadError, ReadOptions, Registers, Replica, Selector,
     TransactionId, UpdateOutcome, UpdateRequest,
 };
 use refquorum_storage::Pin;
@@ -33,18 +33,6 @@ const MAX_PACED_BATCH_LENGTH: usize = 192;
 const MAX_QUEUED_OUTPUT_COUNT: usize = 16;
 /// Messages from peers are dropped while this many events are queued.
 const MAX_QUEUE_LENGTH: usize = 32_768;
-
-#[derive(Clone, Copy)]
-pub(crate) struct ReadOptions {
-    /// Whether a replica that is far behind catches up instead of failing the read.
-    pub waits_while_lagging: bool,
-    /// Whether the barrier may wait for further reads to share it.
-    pub is_deferrable: bool,
-}
-
-impl ReadOptions {
-    pub const WAITING: Self = Self { waits_while_lagging: true, is_deferrable: false };
-}
 
 /// The pins keep objects until the replica has seen the event.
 pub(crate) enum Event {
@@ -311,6 +299,7 @@ impl ReplicaHost {
     ) -> Output {
         let handle_events = |replica: &mut Replica<NodeHost>| {
             let (mut has_synced, mut expects_push) = (false, false);
+            let mut reads = SmallVec::<[_; 4]>::new();
             replica.get_host_mut().effects.reserve(event_count);
             while let Some(event) = take_event(replica) {
                 match event {
@@ -318,15 +307,7 @@ impl ReplicaHost {
                         replica.get_host_mut().recent_pins.add_objects(objects);
                         replica.handle_message(sender, epoch, message)
                     }
-                    Event::Read {
-                        selectors,
-                        options: ReadOptions { waits_while_lagging, is_deferrable },
-                        sender,
-                    } => {
-                        let start_read =
-                            if is_deferrable { Replica::start_deferrable_read } else { Replica::start_read };
-                        start_read(replica, selectors, waits_while_lagging, sender);
-                    }
+                    Event::Read { selectors, options, sender } => reads.push((selectors, options, sender)),
                     Event::Update { request, sender, objects } => {
                         replica.get_host_mut().recent_pins.add_objects(objects);
                         replica.start_update(request, sender);
@@ -353,6 +334,9 @@ impl ReplicaHost {
                         replica.handle_timeout();
                     }
                 }
+            }
+            if !reads.is_empty() {
+                replica.start_reads(reads);
             }
             // The barrier of a push advertisement shares the packets of its Prepare.
             if expects_push {
@@ -480,7 +464,7 @@ impl ReplicaHost {
         first_events: Vec<Event>,
     ) -> Result<Registers, ReadError> {
         let (started_at, (sender, receiver)) = (self.context.started_at.elapsed(), oneshot::channel());
-        self.submit_events(
+        self.submit_read_events(
             handle,
             first_events.into_iter().chain([Event::Read { selectors, options, sender }]),
         );

@@ -12,6 +12,7 @@ mod large_messages;
 pub(crate) mod majority_read;
 mod objects;
 mod pacing;
+pub(crate) mod read_scope;
 mod recent_pins;
 pub(crate) mod register;
 pub(crate) mod register_space;
@@ -23,10 +24,11 @@ mod verification;
 use std::io;
 use std::sync::Arc;
 
+pub(crate) use refquorum_replication::ReadOptions;
 use refquorum_replication::Settings;
 use tokio::sync::Semaphore;
 
-pub(crate) use self::driver::{Event, ReadOptions};
+pub(crate) use self::driver::Event;
 pub(crate) use self::host::NodeHost;
 pub(crate) use self::objects::list_common_tips;
 use self::revocation::RevocationTracker;

@@ -8,16 +8,20 @@
 
 use std::cell::Cell;
 use std::io;
+use std::sync::Arc;
+use std::time::Instant;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::{BoxFuture, join_all};
 use refquorum_cluster::BackgroundRuntime;
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use tokio::task::LocalSet;
 
+use super::ConnectionState;
 use super::queue_delay::QueueDelay;
+use super::reader_load::ReaderLoad;
+use super::reader_thread::ReaderThread;
 
 const WORKERS_PER_READER_THREAD: usize = 2;
 
@@ -66,17 +70,19 @@ impl Executor {
     }
 }
 
-pub(crate) struct Executors {
-    /// The ordinary set and the hot one. Each has its workers, followed by its reader threads.
-    sets: [Vec<(Executor, QueueDelay)>; 2],
-    selection_counts: [AtomicUsize; 2],
+struct ExecutorSet {
+    /// The workers, followed by the reader threads.
+    entries: Vec<(Executor, Arc<QueueDelay>)>,
+    reader_load: Arc<ReaderLoad>,
+    spawn_count: AtomicUsize,
 }
 
-impl Executors {
-    /// Uses the current runtime as the workers, and starts the other threads.
-    pub fn start_threads(worker_count: usize) -> io::Result<Self> {
-        let start_executor = |is_hot, index| {
-            let kind = ExecutorKind { is_reader: index > 0, is_hot };
+impl ExecutorSet {
+    fn start_threads(is_hot: bool, worker_count: usize) -> io::Result<Self> {
+        let reader_count = worker_count.div_ceil(WORKERS_PER_READER_THREAD);
+        let reader_load = Arc::new(ReaderLoad::new(reader_count, Instant::now()));
+        let start_executor = |index: usize| {
+            let (kind, queue_delay) = (ExecutorKind { is_reader: index > 0, is_hot }, Arc::<QueueDelay>::default());
             let initialize_thread = move || CURRENT_EXECUTOR.set((kind, index));
             let executor = match kind {
                 ExecutorKind::WORKERS => Executor::Workers(Handle::current()),
@@ -85,62 +91,70 @@ impl Executors {
                     worker_count,
                     initialize_thread,
                 )?),
-                _ => start_reader(if is_hot { "hot-reader" } else { "reader" }, initialize_thread)?,
+                _ => Executor::Reader(
+                    ReaderThread { index: index - 1, load: reader_load.clone(), queue_delay: queue_delay.clone() }
+                        .start_thread(if is_hot { "hot-reader" } else { "reader" }, initialize_thread)?,
+                ),
             };
-            io::Result::Ok((executor, QueueDelay::default()))
+            Ok((executor, queue_delay))
         };
-        let start_set = |is_hot, reader_count| {
-            (0..=reader_count).map(|index| start_executor(is_hot, index)).collect::<io::Result<_>>()
-        };
-        let reader_count = worker_count.div_ceil(WORKERS_PER_READER_THREAD);
-        let sets = [start_set(false, reader_count)?, start_set(true, reader_count)?];
-        Ok(Self { sets, selection_counts: Default::default() })
+        let entries = (0..=reader_count).map(start_executor).collect::<io::Result<_>>()?;
+        Ok(Self { entries, reader_load, spawn_count: AtomicUsize::new(0) })
+    }
+}
+
+pub(crate) struct Executors {
+    /// The ordinary set and the hot one.
+    sets: [ExecutorSet; 2],
+}
+
+impl Executors {
+    /// Uses the current runtime as the workers, and starts the other threads.
+    pub fn start_threads(worker_count: usize) -> io::Result<Self> {
+        let start_set = |is_hot| ExecutorSet::start_threads(is_hot, worker_count);
+        Ok(Self { sets: [start_set(false)?, start_set(true)?] })
+    }
+
+    fn get_set(&self, kind: ExecutorKind) -> &ExecutorSet {
+        &self.sets[usize::from(kind.is_hot)]
     }
 
     /// Returns the queue delay of the executor that runs the caller.
     pub fn get_queue_delay(&self) -> &QueueDelay {
         let (kind, index) = get_executor_id();
-        &self.sets[usize::from(kind.is_hot)][index].1
+        &self.get_set(kind).entries[index].1
     }
 
-    /// The reader threads of a set get tasks in turn.
+    fn select_executor(&self, kind: ExecutorKind, key: usize, has_large_response: bool) -> ExecutorId {
+        let load = &self.get_set(kind).reader_load;
+        (kind, if kind.is_reader { 1 + load.select_thread(key, has_large_response) } else { 0 })
+    }
+
+    /// Returns the executor on which the connection with the table key `key` belongs now.
+    pub fn select_connection_executor(&self, state: &ConnectionState, key: usize) -> ExecutorId {
+        self.select_executor(state.select_executor_kind(), key, state.has_large_response())
+    }
+
+    pub fn spawn_on_executor(&self, (kind, index): ExecutorId, task: Task) {
+        self.get_set(kind).entries[index].0.spawn_task(task);
+    }
+
+    /// The active reader threads of a set get tasks in turn.
     pub fn spawn_task(&self, kind: ExecutorKind, task: Task) {
-        let set_index = usize::from(kind.is_hot);
-        let (set, selection_count) = (&self.sets[set_index], &self.selection_counts[set_index]);
-        let index =
-            if kind.is_reader { 1 + selection_count.fetch_add(1, Relaxed) % (set.len() - 1) } else { 0 };
-        set[index].0.spawn_task(task);
+        let key = if kind.is_reader { self.get_set(kind).spawn_count.fetch_add(1, Relaxed) } else { 0 };
+        self.spawn_on_executor(self.select_executor(kind, key, false), task);
     }
 
     /// Runs forever. The caller must be neither a worker nor a reader thread.
     pub async fn measure_queue_delays(&self) {
-        let entries = self.sets.iter().flatten();
+        let entries = self.sets.iter().flat_map(|set| &set.entries);
         join_all(entries.map(|(executor, delay)| delay.run_probes(|task| executor.spawn_task(task)))).await;
     }
 }
 
-fn start_reader(
-    thread_name: &str,
-    initialize_thread: impl FnOnce() + Send + 'static,
-) -> io::Result<Executor> {
-    let runtime = Builder::new_current_thread().enable_all().build()?;
-    let (sender, mut receiver) = mpsc::unbounded_channel();
-    // A barrier wakes many tasks from another thread. A `LocalSet` then wakes its thread once, whereas the
-    // runtime would make a system call for each task.
-    let spawn_tasks = async move {
-        initialize_thread();
-        while let Some(task) = receiver.recv().await {
-            tokio::task::spawn_local(task);
-        }
-    };
-    let run_reader = move || LocalSet::new().block_on(&runtime, spawn_tasks);
-    std::thread::Builder::new().name(thread_name.into()).spawn(run_reader)?;
-    Ok(Executor::Reader(sender))
-}
-
 #[cfg(test)]
 mod tests {
-    use std::sync::{Arc, Barrier};
+    use std::sync::Barrier;
 
     use tokio::sync::oneshot;
 

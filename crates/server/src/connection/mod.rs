@@ -2,11 +2,13 @@
 
 pub(crate) mod executors;
 mod queue_delay;
+mod reader_load;
+mod reader_thread;
 pub(crate) mod table;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use futures_util::task::AtomicWaker;
@@ -21,6 +23,8 @@ const MIN_READER_READ_COUNT: u32 = 4;
 /// A connection that has served another repository becomes hot after this many consecutive hot requests.
 /// One that a load balancer shares among repositories thus rarely takes the others to the hot executors.
 const MIN_HOT_REQUEST_COUNT: u32 = 16;
+/// After this many bytes of one response, a connection leaves the reader threads that serve short reads.
+const MIN_LARGE_RESPONSE_SIZE: usize = 128 << 10;
 
 /// What a connection shares with its requests and with the [`ConnectionTable`].
 pub(crate) struct ConnectionState {
@@ -31,6 +35,8 @@ pub(crate) struct ConnectionState {
     opened_at: Instant,
     /// From `opened_at` to the last write.
     last_write_milliseconds: AtomicU64,
+    /// The bytes written since the start of the last request.
+    response_size: AtomicUsize,
     pub has_received_request: AtomicBool,
     is_handling_request: AtomicBool,
     pub is_long_poll: AtomicBool,
@@ -51,6 +57,7 @@ impl ConnectionState {
             exceeds_limit,
             opened_at,
             last_write_milliseconds: AtomicU64::new(0),
+            response_size: AtomicUsize::new(0),
             has_received_request: AtomicBool::new(false),
             is_handling_request: AtomicBool::new(false),
             is_long_poll: AtomicBool::new(false),
@@ -65,6 +72,7 @@ impl ConnectionState {
     pub fn begin_request(&self, is_read: bool) {
         self.has_received_request.store(true, Relaxed);
         self.is_handling_request.store(true, Relaxed);
+        self.response_size.store(0, Relaxed);
         let read_count =
             if is_read { self.consecutive_read_count.load(Relaxed).saturating_add(1) } else { 0 };
         self.consecutive_read_count.store(read_count, Relaxed);
@@ -97,6 +105,16 @@ impl ConnectionState {
 
     fn is_reader(&self) -> bool {
         self.consecutive_read_count.load(Relaxed) >= MIN_READER_READ_COUNT
+    }
+
+    fn has_large_response(&self) -> bool {
+        self.response_size.load(Relaxed) >= MIN_LARGE_RESPONSE_SIZE
+    }
+
+    /// Adds `size` to the bytes of the current response, and returns it.
+    pub fn count_written_bytes(&self, size: usize) -> usize {
+        self.response_size.store(self.response_size.load(Relaxed).saturating_add(size), Relaxed);
+        size
     }
 
     pub fn record_write(&self) {

@@ -39,7 +39,7 @@ impl QueueDelay {
         Ok(())
     }
 
-    fn get_read_count(&self) -> u64 {
+    pub(super) fn get_read_count(&self) -> u64 {
         self.read_count.load(Relaxed)
     }
 

@@ -34,7 +34,7 @@ pub(crate) struct ConnectionTable {
 pub(crate) struct Registration {
     pub state: Arc<ConnectionState>,
     table: Arc<ConnectionTable>,
-    key: usize,
+    pub key: usize,
     _permit: OwnedSemaphorePermit,
 }
 

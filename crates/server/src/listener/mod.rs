@@ -75,7 +75,7 @@ fn spawn_connection(
     registration: Registration,
     mut exchange: BoxFuture<'static, io::Result<()>>,
 ) {
-    let kind = registration.state.select_executor_kind();
+    let executor_id = server.executors.select_connection_executor(&registration.state, registration.key);
     let task_server = server.clone();
     let task = async move {
         let state = &registration.state;
@@ -87,7 +87,7 @@ fn spawn_connection(
                 _ if state.is_closing.load(Relaxed) && !state.has_received_request.load(Relaxed) => {
                     Poll::Ready(Some(Ok(())))
                 }
-                _ if state.select_executor_kind() != kind => Poll::Ready(None),
+                _ if task_server.executors.select_connection_executor(state, registration.key) != executor_id => Poll::Ready(None),
                 Poll::Pending => Poll::Pending,
             }
         });
@@ -97,7 +97,7 @@ fn spawn_connection(
             Some(Ok(())) => {}
         }
     };
-    server.executors.spawn_task(kind, task.boxed());
+    server.executors.spawn_on_executor(executor_id, task.boxed());
 }
 
 async fn serve_socket(server: Arc<Server>, state: Arc<ConnectionState>, stream: TcpStream) -> io::Result<()> {
