@@ -17,9 +17,6 @@ use crate::{Host, MAX_SMALL_WEIGHT, Replica, Sequence, Settings, Timestamp, Tran
 const MAX_BARRIER_COUNT: usize = 128;
 /// After a barrier for this many selectors, the next one waits longest, which leaves more CPU to the reads.
 const MIN_BUSY_SELECTOR_COUNT: usize = 24;
-/// Bounds the barriers that a far replica has in flight, unless they are expedited.
-const BARRIERS_PER_ROUND_TRIP: u32 = 12;
-static T_FAR: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("T_FAR").map_or(100, |v| v.parse().unwrap())); //TUNE
 
 /// The registers that a read covers.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -280,7 +277,6 @@ impl<H: Host> Replica<H> {
             ..MIN_BUSY_SELECTOR_COUNT => (round_trip / 4).clamp(min_barrier_interval, max_barrier_interval),
             _ => max_barrier_interval,
         };
-        let interval = interval.max(round_trip / *T_FAR);
         self.reads.send_at = Some(self.now + interval);
         self.reads.deferred_send_at = std::mem::take(&mut self.reads.has_unsent_deferrable_read)
             .then(|| self.now + self.settings.deferred_barrier_interval);

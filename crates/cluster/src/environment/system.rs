@@ -33,7 +33,7 @@ impl SystemEnvironment {
         Ok(Self {
             worker_runtime: Handle::current(),
             frame_runtime: BackgroundRuntime::new_for_frames(
-                std::env::var("T_FRAMES").map_or(worker_count.div_ceil(WORKERS_PER_FRAME_THREAD), |v| v.parse().unwrap()), //TUNE worker_count.div_ceil(WORKERS_PER_FRAME_THREAD),
+                worker_count.div_ceil(WORKERS_PER_FRAME_THREAD),
             )?,
             blocking_runtime: BackgroundRuntime::new_for_blocking()?,
             transfer_runtime: BackgroundRuntime::new_for_blocking()?,

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use parking_lot::MutexGuard;
 use refquorum_replication::{
-    Divergence, FetchKind, MAX_SMALL_WEIGHT, Message, Priority, ReadError, ReadOptions, Registers, Replica, Selector,
-    TransactionId, UpdateOutcome, UpdateRequest,
+    Divergence, FetchKind, MAX_SMALL_WEIGHT, Message, Priority, ReadError, ReadOptions, Registers, Replica,
+    Selector, TransactionId, UpdateOutcome, UpdateRequest,
 };
 use refquorum_storage::Pin;
 use refquorum_types::{Epoch, LogPosition, NodeId, RefName};

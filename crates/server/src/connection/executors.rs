@@ -9,9 +9,9 @@
 use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use futures_util::future::{BoxFuture, join_all};
 use refquorum_cluster::BackgroundRuntime;
@@ -23,7 +23,8 @@ use super::queue_delay::QueueDelay;
 use super::reader_load::ReaderLoad;
 use super::reader_thread::ReaderThread;
 
-const WORKERS_PER_READER_THREAD: usize = 2;
+/// Reader threads per 100 workers. Reads thus leave a third of the cores to the pushes.
+const READER_THREAD_PERCENTAGE: usize = 67;
 
 type Task = BoxFuture<'static, ()>;
 
@@ -79,10 +80,11 @@ struct ExecutorSet {
 
 impl ExecutorSet {
     fn start_threads(is_hot: bool, worker_count: usize) -> io::Result<Self> {
-        let reader_count = worker_count.div_ceil(WORKERS_PER_READER_THREAD);
+        let reader_count = (worker_count * READER_THREAD_PERCENTAGE / 100).max(1);
         let reader_load = Arc::new(ReaderLoad::new(reader_count, Instant::now()));
         let start_executor = |index: usize| {
-            let (kind, queue_delay) = (ExecutorKind { is_reader: index > 0, is_hot }, Arc::<QueueDelay>::default());
+            let (kind, queue_delay) =
+                (ExecutorKind { is_reader: index > 0, is_hot }, Arc::<QueueDelay>::default());
             let initialize_thread = move || CURRENT_EXECUTOR.set((kind, index));
             let executor = match kind {
                 ExecutorKind::WORKERS => Executor::Workers(Handle::current()),
@@ -92,8 +94,12 @@ impl ExecutorSet {
                     initialize_thread,
                 )?),
                 _ => Executor::Reader(
-                    ReaderThread { index: index - 1, load: reader_load.clone(), queue_delay: queue_delay.clone() }
-                        .start_thread(if is_hot { "hot-reader" } else { "reader" }, initialize_thread)?,
+                    ReaderThread {
+                        index: index - 1,
+                        load: reader_load.clone(),
+                        queue_delay: queue_delay.clone(),
+                    }
+                    .start_thread(if is_hot { "hot-reader" } else { "reader" }, initialize_thread)?,
                 ),
             };
             Ok((executor, queue_delay))

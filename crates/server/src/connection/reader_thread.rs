@@ -25,49 +25,11 @@ use tokio::task::coop::unconstrained;
 use super::queue_delay::QueueDelay;
 use super::reader_load::ReaderLoad;
 
-fn tune(n: &str, d: u64) -> u64 { std::env::var(n).map_or(d, |v| v.parse().unwrap()) } //TUNE
-pub static TUNE_ALL: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| tune("T_ALL", 0) == 1); //TUNE
-static T_MIN: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| Duration::from_micros(tune("T_MIN", 1000))); //TUNE
-static T_MAX: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| Duration::from_micros(tune("T_MAX", 1500))); //TUNE
-/// A thread that is awake after the first time starts the next round, and it wakes for that after the second.
-const MIN_ROUND_LENGTH: Duration = Duration::from_millis(1);
-const MAX_ROUND_LENGTH: Duration = Duration::from_micros(1500);
+/// The time between two polls of the sockets. It exceeds a replica's longest interval between barriers, so that a
+/// round rarely leaves its barrier to the timer thread.
+const ROUND_LENGTH: Duration = Duration::from_micros(1100);
 /// Reads are submitted after this time even if more tasks are ready.
 const MAX_COLLECTION_TIME: Duration = Duration::from_micros(500);
-/// Reads per second below which a thread polls its sockets without a delay.
-const MIN_PACED_RATE: f64 = 3000.0;
-/// The period over which that rate is measured.
-const RATE_WINDOW_LENGTH: Duration = Duration::from_millis(50);
-
-/// Decides when a thread polls its sockets.
-struct RoundPacing {
-    round_started_at: Instant,
-    window_started_at: Instant,
-    /// The thread's total at `window_started_at`.
-    read_count: u64,
-    is_paced: bool,
-}
-
-impl RoundPacing {
-    fn new(now: Instant) -> Self {
-        Self { round_started_at: now, window_started_at: now, read_count: 0, is_paced: false }
-    }
-
-    fn start_round(&mut self, read_count: u64, now: Instant) {
-        self.round_started_at = now;
-        let elapsed = now - self.window_started_at;
-        if elapsed >= RATE_WINDOW_LENGTH {
-            self.is_paced = (read_count - self.read_count) as f64 >= MIN_PACED_RATE * elapsed.as_secs_f64();
-            (self.window_started_at, self.read_count) = (now, read_count);
-        }
-    }
-
-    /// Returns the time until which a thread without ready tasks sleeps, or `None` if it polls its sockets.
-    fn get_sleep_deadline(&self, now: Instant) -> Option<Instant> {
-        (self.is_paced && now < self.round_started_at + *T_MIN)
-            .then(|| self.round_started_at + *T_MAX)
-    }
-}
 
 /// Wakes the thread from either of its waits: the sleep within a round, and the runtime's poll of the sockets.
 struct ReaderWaker {
@@ -147,18 +109,20 @@ impl ReaderThread {
                 return poll;
             }
         };
-        let mut pacing = RoundPacing::new(Instant::now());
+        let mut recorded_read_count = 0;
         let run_round = |context: &mut Context<'_>| {
             state.runtime_waker.take();
-            pacing.start_round(self.queue_delay.get_read_count(), Instant::now());
+            let round_end = Instant::now() + ROUND_LENGTH;
             loop {
                 let started_at = Instant::now();
                 if collect_reads(|| run_ready_tasks(started_at + MAX_COLLECTION_TIME)).is_ready() {
                     return Poll::Ready(());
                 }
                 let now = Instant::now();
-                self.load.record_busy_time(self.index, now - started_at, now);
-                if !pacing.get_sleep_deadline(now).is_some_and(|deadline| state.wait_for_task(deadline)) {
+                let read_count = self.queue_delay.get_read_count() - recorded_read_count;
+                recorded_read_count += read_count;
+                let is_paced = self.load.record_work(self.index, read_count, now - started_at, now);
+                if !(is_paced && now < round_end && state.wait_for_task(round_end)) {
                     break;
                 }
             }
@@ -170,5 +134,49 @@ impl ReaderThread {
             Poll::Pending
         };
         poll_fn(run_round).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::UnixStream;
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    /// Each request needs a wakeup by its socket, one by a timer and one by another thread. A lost one blocks the test.
+    #[tokio::test]
+    async fn serves_sockets_timers_and_remote_wakeups_with_and_without_pacing() {
+        for reads_per_request in [0, 10_000] {
+            let (load, queue_delay) =
+                (Arc::new(ReaderLoad::new(1, Instant::now())), Arc::<QueueDelay>::default());
+            let reader = ReaderThread { index: 0, load, queue_delay: queue_delay.clone() };
+            let task_sender = reader.start_thread("reader", || {}).unwrap();
+            let (mut client, server) = UnixStream::pair().unwrap();
+            let server = server.into_std().unwrap();
+            let (barrier_sender, mut barriers) = mpsc::unbounded_channel();
+            let serve_requests = async move {
+                let mut server = UnixStream::from_std(server).unwrap();
+                while let Ok(request) = server.read_u8().await {
+                    (0..reads_per_request).for_each(|_| queue_delay.admit_read().unwrap());
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                    tokio::task::yield_now().await;
+                    let (sender, receiver) = oneshot::channel();
+                    barrier_sender.send(sender).unwrap();
+                    let () = receiver.await.unwrap();
+                    server.write_u8(request).await.unwrap();
+                }
+            };
+            task_sender.send(Box::pin(serve_requests)).unwrap();
+            let send_requests = async {
+                for request in 0..200 {
+                    client.write_u8(request).await.unwrap();
+                    barriers.recv().await.unwrap().send(()).unwrap();
+                    assert_eq!(client.read_u8().await.unwrap(), request);
+                }
+            };
+            tokio::time::timeout(Duration::from_secs(120), send_requests).await.expect("a wakeup was lost");
+        }
     }
 }

@@ -76,7 +76,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientStream<'_, S> {
         data: &[u8],
     ) -> Poll<io::Result<usize>> {
         self.state.record_write();
-        self.poll_with_timeout(context, |stream, context| stream.poll_write(context, data)).map_ok(|size| self.state.count_written_bytes(size))
+        self.poll_with_timeout(context, |stream, context| stream.poll_write(context, data))
+            .map_ok(|size| self.state.count_written_bytes(size))
     }
 
     fn poll_write_vectored(
@@ -85,7 +86,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientStream<'_, S> {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         self.state.record_write();
-        self.poll_with_timeout(context, |stream, context| stream.poll_write_vectored(context, slices)).map_ok(|size| self.state.count_written_bytes(size))
+        self.poll_with_timeout(context, |stream, context| stream.poll_write_vectored(context, slices))
+            .map_ok(|size| self.state.count_written_bytes(size))
     }
 
     fn is_write_vectored(&self) -> bool {

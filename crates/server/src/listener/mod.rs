@@ -87,7 +87,11 @@ fn spawn_connection(
                 _ if state.is_closing.load(Relaxed) && !state.has_received_request.load(Relaxed) => {
                     Poll::Ready(Some(Ok(())))
                 }
-                _ if task_server.executors.select_connection_executor(state, registration.key) != executor_id => Poll::Ready(None),
+                _ if task_server.executors.select_connection_executor(state, registration.key)
+                    != executor_id =>
+                {
+                    Poll::Ready(None)
+                }
                 Poll::Pending => Poll::Pending,
             }
         });
