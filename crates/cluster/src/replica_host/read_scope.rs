@@ -51,3 +51,33 @@ impl ReplicaHost {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use futures_util::future::try_join_all;
+    use refquorum_replication::Selector;
+    use refquorum_types::RefName;
+
+    use super::*;
+    use crate::test_node::{CONDITION_TIMEOUT, TestNode, push_blob_to_ref};
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn submits_collected_reads_together_even_if_the_first_is_cancelled() {
+        let nodes = TestNode::start_cluster().await;
+        let (replicas, name) =
+            (TestNode::create_repository(&nodes).await, RefName::from_trusted("refs/tags/a"));
+        push_blob_to_ref(&replicas[0], name.clone(), 100).await.unwrap();
+        let mut reads =
+            Vec::from_iter((0..3).map(|_| Box::pin(replicas[0].read_refs([Selector::Name(name.clone())]))));
+        collect_reads(|| {
+            assert!(reads.iter_mut().all(|read| read.now_or_never().is_none()));
+            let event_counts: Vec<_> = COLLECTED_EVENTS
+                .with_borrow(|entries| entries.iter().flatten().map(|entry| entry.events.len()).collect());
+            assert_eq!(event_counts, [3]);
+            drop(reads.remove(0));
+        });
+        let snapshots = tokio::time::timeout(CONDITION_TIMEOUT, try_join_all(reads)).await.unwrap().unwrap();
+        assert!(snapshots.iter().all(|snapshot| snapshot.get_ref(name.as_str()).is_some()));
+    }
+}
