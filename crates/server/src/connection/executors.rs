@@ -23,8 +23,7 @@ use super::queue_delay::QueueDelay;
 use super::reader_load::ReaderLoad;
 use super::reader_thread::ReaderThread;
 
-/// Reader threads per 100 workers. Reads thus leave a third of the cores to the pushes.
-const READER_THREAD_PERCENTAGE: usize = 67;
+const WORKERS_PER_READER_THREAD: usize = 2;
 
 type Task = BoxFuture<'static, ()>;
 
@@ -80,7 +79,7 @@ struct ExecutorSet {
 
 impl ExecutorSet {
     fn start_threads(is_hot: bool, worker_count: usize) -> io::Result<Self> {
-        let reader_count = (worker_count * READER_THREAD_PERCENTAGE / 100).max(1);
+        let reader_count = worker_count.div_ceil(WORKERS_PER_READER_THREAD);
         let reader_load = Arc::new(ReaderLoad::new(reader_count, Instant::now()));
         let start_executor = |index: usize| {
             let (kind, queue_delay) =
