@@ -19,7 +19,7 @@ impl Collector {
             let pack_objects = move || {
                 let objects = collector.context.storage.open_objects(&id);
                 match is_voter {
-                    true => objects.run_due_packing(collector.find_default_branch(&id)?),
+                    true => objects.try_run_due_packing(collector.find_default_branch(&id)?),
                     false => objects.repair_pack_indexes(),
                 }
             };

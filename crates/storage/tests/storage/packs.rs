@@ -699,3 +699,25 @@ fn admits_a_logged_pack_under_a_size_limit_while_a_pack_index_is_damaged() {
     store.insert_pushed_pack(builder.build_pack(), Some(1 << 20)).unwrap();
     assert_eq!(read_blob(&store, &oid).unwrap(), b"content");
 }
+
+/// One task packs all repositories of a node, so it must not wait for the collection of one of them (B261).
+#[test]
+fn postpones_a_due_packing_while_its_repository_is_collected() {
+    let fixture = Fixture::with_small_packs();
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let main = Revision::default().push_commits(&store, 10, &mut StdRng::seed_from_u64(1));
+    index_all_records(&storage);
+    wait_until("packing is due", || storage.list_due_packings() == [REPOSITORY]);
+    std::thread::scope(|scope| {
+        let get_roots = || {
+            let packing = scope.spawn(|| store.try_run_due_packing(main.to_default_branch()));
+            wait_until("try_run_due_packing returns during the collection", || packing.is_finished());
+            packing.join().unwrap().map(|()| vec![main.get_oid()])
+        };
+        storage.collect_garbage(&REPOSITORY, get_roots).unwrap();
+    });
+    assert_eq!(storage.list_due_packings(), [REPOSITORY]);
+    store.try_run_due_packing(main.to_default_branch()).unwrap();
+    assert_eq!(check_segments(&store).last(), main.commit.as_ref());
+}

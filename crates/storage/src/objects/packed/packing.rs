@@ -62,6 +62,12 @@ impl ObjectStore {
         Ok(self.load_packs()?.manifest.branch.clone())
     }
 
+    /// Like [`Self::run_due_packing`]. If another task holds `maintenance_lock`, it returns at once and the packing stays
+    /// due, so that the caller can pack other repositories.
+    pub fn try_run_due_packing(&self, default_branch: Option<(RefName, ObjectId)>) -> io::Result<()> {
+        if self.maintenance_lock.is_locked() { Ok(()) } else { self.run_due_packing(default_branch) }
+    }
+
     /// Packs what is due, in the background. `default_branch` has the name and the current value. Blocks.
     pub fn run_due_packing(&self, default_branch: Option<(RefName, ObjectId)>) -> io::Result<()> {
         let (options, young_size) = (&self.engine.options.packing, self.get_young_size()?);
