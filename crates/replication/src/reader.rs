@@ -41,6 +41,18 @@ pub enum ReadError {
     Diverged,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct ReadOptions {
+    /// Whether a replica that is far behind catches up instead of failing the read.
+    pub waits_while_lagging: bool,
+    /// Whether the barrier may wait up to `deferred_barrier_interval` for further reads to share it.
+    pub is_deferrable: bool,
+}
+
+impl ReadOptions {
+    pub const WAITING: Self = Self { waits_while_lagging: true, is_deferrable: false };
+}
+
 enum Waiter<T> {
     /// With `waits_while_lagging` unset, the read fails early so that another replica can answer it.
     Caller {
@@ -148,14 +160,21 @@ impl<T> Reads<T> {
 }
 
 impl<H: Host> Replica<H> {
-    /// Starts a linearizable read. Its snapshot is current for the selected registers only.
-    pub fn start_read(
+    /// Starts linearizable reads that share a barrier. Each snapshot is current for its selected registers only.
+    pub fn start_reads(
         &mut self,
-        selectors: SmallVec<[Selector; 2]>,
-        waits_while_lagging: bool,
-        token: H::ReadToken,
+        reads: impl IntoIterator<Item = (SmallVec<[Selector; 2]>, ReadOptions, H::ReadToken)>,
     ) {
-        self.run_step(|replica| replica.queue_read(selectors, Waiter::Caller { token, waits_while_lagging }));
+        self.run_step(|replica| {
+            for (selectors, ReadOptions { waits_while_lagging, is_deferrable }, token) in reads {
+                let deferred_send_at = replica.reads.deferred_send_at;
+                replica.queue_read(selectors, Waiter::Caller { token, waits_while_lagging });
+                if is_deferrable {
+                    replica.reads.deferred_send_at = deferred_send_at;
+                    replica.reads.has_unsent_deferrable_read = true;
+                }
+            }
+        });
     }
 
     /// Sends the barrier of the waiting reads now, instead of after the interval between barriers.
@@ -164,21 +183,6 @@ impl<H: Host> Replica<H> {
             if !replica.reads.unsent.is_empty() {
                 replica.reads.send_at = None;
             }
-        });
-    }
-
-    /// Like [`Self::start_read`], but waits up to `deferred_barrier_interval` to share a barrier with other reads.
-    pub fn start_deferrable_read(
-        &mut self,
-        selectors: SmallVec<[Selector; 2]>,
-        waits_while_lagging: bool,
-        token: H::ReadToken,
-    ) {
-        self.run_step(|replica| {
-            let deferred_send_at = replica.reads.deferred_send_at;
-            replica.queue_read(selectors, Waiter::Caller { token, waits_while_lagging });
-            replica.reads.deferred_send_at = deferred_send_at;
-            replica.reads.has_unsent_deferrable_read = true;
         });
     }
 
