@@ -64,9 +64,12 @@ Each entry records one design decision, with the options that were tried and the
 - [Small pushes beside clones and large pushes](push-interference.md)
 - [Memory of large and hostile pushes](push-memory.md)
 - [Round trips of a push](push-round-trips.md)
+- [Size filters and unshallow fetches from the segments](range-omissions.md)
 - [Read capacity and overload](read-capacity.md)
+- [Rounds on the reader threads](read-rounds.md)
 - [A complete ref history without work on the push path](ref-history.md)
 - [The speed and feature work that was taken back](refused-speed-work.md)
+- [Returning and slow replicas](replica-selection.md)
 - [Threads around a hot replica](replica-threading.md)
 - [Retention by observed running time](retention-by-running-time.md)
 - [A replica that returns](returning-replicas.md)
@@ -78,6 +81,7 @@ Each entry records one design decision, with the options that were tried and the
 - [The schedule of the scrub](scrub-schedule.md)
 - [Copying a seat](seat-copy.md)
 - [Separate machines](separate-machines.md)
+- [Shutdown tickets](shutdown-tickets.md)
 - [Simulating the replication protocol](simulation.md)
 - [One connection per push](single-connection.md)
 - [The cost of a small fetch](small-fetches.md)
@@ -89,6 +93,7 @@ Each entry records one design decision, with the options that were tried and the
 - [An explicit state for unfinished imports and restores](transfer-state.md)
 - [Peer transport](transport.md)
 - [Retaining deleted repositories](undelete.md)
+- [Drafts that are not part of the product](unmerged-drafts.md)
 - [The cost of validation](validation-cost.md)
 - [Writing small packs once](write-once.md)
 - [Write rules are settings in the root, and a transaction carries its token](write-rules.md)

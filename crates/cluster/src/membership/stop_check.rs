@@ -29,9 +29,7 @@ impl MembershipDriver {
                 others.partition(|node| view.has_complete_copy(context, id, *node));
             if voters.len() < QUORUM_SIZE {
                 check.groups.push(id.0);
-                check
-                    .nonvoting_nodes
-                    .extend(nonvoters.into_iter().map(|node| map.get_node_name(node).into()));
+                check.nonvoting_nodes.extend(nonvoters.into_iter().map(|node| map.get_node_name(node)));
             }
         }
         Ok(check)
