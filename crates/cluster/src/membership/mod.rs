@@ -10,6 +10,7 @@ mod rebalancer;
 mod registration;
 pub(crate) mod removals;
 mod revocation;
+mod spaces;
 pub(crate) mod synchronization;
 #[cfg(test)]
 mod tests;
@@ -31,6 +32,7 @@ pub struct MembershipDriver {
     pub(crate) transfer: Arc<ObjectTransfer>,
     pub(crate) replicas: Arc<ReplicaHost>,
     registrations: RegistrationQueue,
+    group_size_cache: spaces::GroupSizeCache,
     revocations: revocation::RevocationTasks,
     /// After a power loss, all peers ask for the digests of many groups at once.
     pub(crate) digest_scan_permits: tokio::sync::Semaphore,
@@ -47,6 +49,7 @@ impl Service for MembershipDriver {
         router.add_rpc::<founding::PromiseFounding>(self);
         router.add_rpc::<registration::RegisterNode>(self);
         revocation::add_routes(self, router);
+        router.add_rpc::<spaces::DescribeSpace>(self);
         router.add_rpc::<synchronization::FetchState>(self);
         router.add_rpc::<synchronization::OfferState>(self);
     }
@@ -60,6 +63,7 @@ impl MembershipDriver {
             transfer: replicas.transfer.clone(),
             replicas,
             registrations: RegistrationQueue::default(),
+            group_size_cache: Default::default(),
             revocations: Default::default(),
         }
     }

@@ -158,6 +158,8 @@ impl<'a> AdminRoute<'a> {
             Self::ListRevocations => (System, Query, Empty, &[]),
             Self::ReadEvents => (Catalog(None), Query, Empty, &["cursor", "wait_seconds"]),
             Self::DescribeCluster => (CalledNode, Query, Empty, &[]),
+            Self::ListRoutes => (CalledNode, Query, Empty, &[]),
+            Self::FormCells => (System, Write, Empty, &[]),
             Self::DrainNode(_) => (System, Write, Empty, &[]),
             Self::ReplaceNode(_) => (System, Write, Empty, &[]),
             Self::DeclareNodeLost(_) => (SystemRepair, Write, Buffered, &[]),
