@@ -216,7 +216,10 @@ fn returning_node_regains_its_seats_without_copying_objects() {
         sleep(REACTION_TIME).await;
         simulation.get_machine("east-1").kill_process();
         sleep(REACTION_TIME).await;
-        DECLARE;
+        let declare = run_command(simulation.get_machine("west-1"), async |cluster| {
+            cluster.membership.declare_node_lost(Credential::for_node(), "east-1", false).await
+        });
+        declare.await.unwrap();
         let is_repaired =
             |status: &ClusterStatus| status.is_settled && find_node(status, "east-1").seat_count == 0;
         simulation.wait_for_status("west-1", "the seats have moved", is_repaired).await?;

@@ -159,7 +159,7 @@ impl ObjectStore {
         if !update.manifest.packs.iter().map(|pack| &pack.data.number).eq(&installed.0) {
             return Err(io::Error::other("the local packs have changed during the copy"));
         }
-        let OfferedPack { hash_seed, branch, record, promoted_bytes } = pack.offer;
+        let OfferedPack { hash_seed, branch, record, promoted_bytes, .. } = pack.offer;
         let (data, index) = (update.adopt_file(pack.data)?, update.adopt_file(pack.index)?);
         (update.manifest.hash_seed, update.manifest.branch) = (hash_seed, branch);
         update.manifest.packs.push(PackRecord { data, index, ..record });
