@@ -1,6 +1,7 @@
 //! Calls the JSON API, and repeats a request on the next URL when that is safe.
 
 mod idempotency;
+pub(crate) mod streaming;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::PathBuf;

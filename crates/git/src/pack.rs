@@ -24,7 +24,7 @@ pub enum EntryType {
     },
 }
 
-pub(crate) fn encode_pack_header(object_count: u32) -> [u8; PACK_HEADER_LENGTH] {
+pub fn encode_pack_header(object_count: u32) -> [u8; PACK_HEADER_LENGTH] {
     let mut header = *b"PACK\0\0\0\x02\0\0\0\0";
     header[8..].copy_from_slice(&object_count.to_be_bytes());
     header

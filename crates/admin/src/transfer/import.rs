@@ -13,7 +13,7 @@ use super::fsck::describe_fsck_findings;
 use super::git::{GitCommand, Head, RefListing, UNKNOWN_BRANCH, list_source, list_source_refs};
 use super::marker::{TransferMarker, check_transfer_finished};
 use super::omissions::{describe_lfs_omission, describe_ref_omissions};
-use super::push::{Push, is_fsck_rejection, is_push_retryable};
+use super::push::{ObjectSource, Push, is_fsck_rejection, is_push_retryable};
 use super::source::{Source, parse_source_list};
 use super::upload::{Upload, is_staging_ref};
 use crate::bulk::Outcome;
@@ -58,6 +58,8 @@ pub(super) struct Import<'a> {
     pub recorded_limit: Option<Option<u64>>,
     /// Like `recorded_limit`.
     pub recorded_rules: Option<&'a WriteRules>,
+    /// Whether the repository gets `allow_fsck_errors` even if no object needs it.
+    pub allows_fsck_errors: bool,
 }
 
 pub(crate) fn import_repositories(
@@ -77,8 +79,16 @@ pub(crate) fn import_repositories(
         &entries,
         |(name, _)| name,
         |(name, source), bar| {
-            Import { client, name, destination, bar, recorded_limit: None, recorded_rules: None }
-                .import_source(source)
+            Import {
+                client,
+                name,
+                destination,
+                bar,
+                recorded_limit: None,
+                recorded_rules: None,
+                allows_fsck_errors: false,
+            }
+            .import_source(source)
         },
     )
 }
@@ -111,7 +121,7 @@ impl Import<'_> {
         omissions.extend(lfs_omission.context("cannot search for Git LFS pointers")?);
         let warnings = describe_fsck_findings(clone, &listing.refs, self.bar)?;
         Ok(self
-            .import_clone(clone, &settings, &listing.refs)?
+            .import_objects(ObjectSource::Clone(clone), &settings, &listing.refs)?
             .with_omissions(omissions)
             .with_warnings(warnings))
     }
@@ -128,6 +138,7 @@ impl Import<'_> {
                 && self
                     .recorded_rules
                     .is_none_or(|rules| *rules == existing.write_rules.clone().unwrap_or_default())
+                && (existing.allow_fsck_errors || !self.allows_fsck_errors)
                 && check_transfer_finished(&existing).is_ok()
         });
         Ok(has_settings && *refs == self.client.list_refs(self.name)?)
@@ -147,10 +158,10 @@ impl Import<'_> {
         run_clone(&Source::from_path(&link)?)
     }
 
-    /// Makes the repository equal to `settings` and `refs`, whose objects are in `clone`.
-    pub fn import_clone(
+    /// Makes the repository equal to `settings` and `refs`, whose objects are in `source`.
+    pub fn import_objects(
         &self,
-        clone: &Path,
+        source: ObjectSource,
         settings: &RepositorySettings,
         refs: &RefMap,
     ) -> Result<Outcome> {
@@ -165,6 +176,7 @@ impl Import<'_> {
         };
         let is_created = self.prepare_destination(&marker)?;
         let mut has_changed = is_created;
+        let allow_fsck_errors = || client.update_settings(name, &json!({"allow_fsck_errors": true}));
         let mut upload_refs = |url: &str| {
             let remote_refs = client.list_refs(name)?;
             self.check_remote_refs(&remote_refs, refs)?;
@@ -172,16 +184,19 @@ impl Import<'_> {
             if remote_refs != *refs {
                 marker.mark_repository(&description, remote_refs.is_empty())?;
             }
+            if self.allows_fsck_errors && !description.allow_fsck_errors {
+                allow_fsck_errors()?;
+                has_changed = true;
+            }
             has_changed |= remote_refs != *refs || description.settings != *settings;
             let remote_default_branch = description.settings.default_branch;
             let default_branch = marker.select_upload_branch(&remote_default_branch);
-            let push = Push { client, url, name, object_format: settings.object_format, clone, bar };
+            let push = Push { client, url, name, object_format: settings.object_format, source, bar };
             Upload { push, remote_refs, remote_default_branch }.upload_refs(refs, default_branch)
         };
         let result = match client.run_with_failover(is_push_retryable, &mut upload_refs) {
             // The setting adds checks to each later push, so only a repository that needs it gets it.
-            Err(error) if is_fsck_rejection(&error) => client
-                .update_settings(name, &json!({"allow_fsck_errors": true}))
+            Err(error) if is_fsck_rejection(&error) => allow_fsck_errors()
                 .with_context(|| format!("{error}; cannot set allow_fsck_errors"))
                 .and_then(|_| client.run_with_failover(is_push_retryable, &mut upload_refs)),
             result => result,

@@ -78,6 +78,7 @@ impl<'a> LegacyExport<'a> {
             settings,
             max_stored_size,
             write_rules: None,
+            allow_fsck_errors: false,
             erasure_version: None,
             completed_at,
             earliest_completed_at: completed_at,

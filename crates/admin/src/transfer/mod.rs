@@ -1,9 +1,12 @@
 //! Moves whole repositories into and out of a cluster with the `git` program.
 
 mod bundle;
+mod chain_objects;
+mod chain_pack;
 mod clock;
 pub(crate) mod export;
 mod export_locks;
+mod fetch;
 mod fsck;
 mod generation;
 mod generation_store;
@@ -12,6 +15,7 @@ pub(crate) mod import;
 mod legacy_export;
 mod marker;
 mod omissions;
+mod pack_checksum;
 pub(crate) mod prune;
 mod push;
 pub(crate) mod restore;

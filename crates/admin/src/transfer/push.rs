@@ -1,4 +1,4 @@
-//! Sends an atomic push of a pack that `git pack-objects` writes.
+//! Sends an atomic push of exported packs, or of one that `git pack-objects` writes.
 //!
 //! `git push` over HTTP takes time quadratic in the number of refs; see `journal/import.md`.
 
@@ -14,6 +14,7 @@ use refquorum_types::{ObjectFormat, RepositoryName};
 use ureq::SendBody;
 use ureq::http::Request;
 
+use super::chain_objects::ChainObjects;
 use super::git::{GitCommand, format_revisions};
 use crate::client::{Client, RequestError};
 
@@ -69,10 +70,13 @@ pub(super) fn is_push_retryable(error: &anyhow::Error) -> bool {
         )
 }
 
+pub(super) fn is_rejection(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(PushError::Rejected(_)))
+        || matches!(error.downcast_ref(), Some(RequestError::Status { status: 400..500, .. }))
+}
+
 pub(super) fn is_rejected_with(error: &anyhow::Error, text: &str) -> bool {
-    let is_rejection = matches!(error.downcast_ref(), Some(PushError::Rejected(_)))
-        || matches!(error.downcast_ref(), Some(RequestError::Status { status: 400..500, .. }));
-    is_rejection && error.to_string().contains(text)
+    is_rejection(error) && error.to_string().contains(text)
 }
 
 pub(super) fn is_push_too_large(error: &anyhow::Error) -> bool {
@@ -83,18 +87,32 @@ pub(super) fn is_fsck_rejection(error: &anyhow::Error) -> bool {
     FSCK_REJECTIONS.iter().any(|text| is_rejected_with(error, text))
 }
 
+/// The objects of an import or a restore.
+#[derive(Clone, Copy)]
+pub(super) enum ObjectSource<'a> {
+    Clone(&'a Path),
+    Chain(&'a ChainObjects<'a>),
+}
+
 pub(super) struct Push<'a> {
     pub client: &'a Client,
     pub url: &'a str,
     pub name: &'a RepositoryName,
     pub object_format: ObjectFormat,
-    pub clone: &'a Path,
+    pub source: ObjectSource<'a>,
     pub bar: &'a ProgressBar,
 }
 
 impl Push<'_> {
-    fn create_command(&self, subcommand: &'static str, options: &[&str]) -> GitCommand {
-        GitCommand::new(subcommand, options).with_repository(self.clone)
+    fn prepare_clone(&self) -> Result<&Path> {
+        match self.source {
+            ObjectSource::Clone(clone) => Ok(clone),
+            ObjectSource::Chain(objects) => objects.extract_objects(self.bar),
+        }
+    }
+
+    fn create_command(&self, subcommand: &'static str, options: &[&str]) -> Result<GitCommand> {
+        Ok(GitCommand::new(subcommand, options).with_repository(self.prepare_clone()?))
     }
 
     /// Returns the lines that select what `updates` reach, except the history of `remote_oids`.
@@ -103,7 +121,12 @@ impl Push<'_> {
         updates: &[RefUpdate],
         remote_oids: impl Iterator<Item = &'a String>,
     ) -> Result<String> {
-        format_revisions(self.clone, updates.iter().map(|update| update.new_oid), remote_oids, self.bar)
+        format_revisions(
+            self.prepare_clone()?,
+            updates.iter().map(|update| update.new_oid),
+            remote_oids,
+            self.bar,
+        )
     }
 
     /// Returns the middle one, in topological order, of the commits which `update` would send, if it would send any.
@@ -112,7 +135,7 @@ impl Push<'_> {
         update: RefUpdate,
         remote_oids: impl Iterator<Item = &'a String>,
     ) -> Result<Option<String>> {
-        let command = self.create_command("rev-list", &["--topo-order", "--stdin"]);
+        let command = self.create_command("rev-list", &["--topo-order", "--stdin"])?;
         let oids = command.with_input(self.format_revisions(&[update], remote_oids)?)?.read_text(self.bar)?;
         Ok(oids.lines().nth(oids.lines().count() / 2).map(String::from))
     }
@@ -130,11 +153,14 @@ impl Push<'_> {
             .create_command(
                 "pack-objects",
                 &[&["--revs", "--stdout", "--all-progress"], delta_options].concat(),
-            )
+            )?
             .with_input(self.format_revisions(updates, remote_oids)?)?
             .write_output(self.bar)?;
+        self.send_pack(updates, pack.metadata()?.len(), pack)
+    }
 
-        let (commands, pack_size) = (self.encode_commands(updates), pack.metadata()?.len());
+    pub fn send_pack(&self, updates: &[RefUpdate], pack_size: u64, pack: impl Read) -> Result<()> {
+        let commands = self.encode_commands(updates);
         let request = Request::post(format!("{}/{}.git/git-receive-pack", self.url, self.name))
             .header("Content-Type", "application/x-git-receive-pack-request")
             .header("Content-Length", commands.len() as u64 + pack_size);

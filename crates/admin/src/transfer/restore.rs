@@ -7,11 +7,13 @@ use std::time::SystemTime;
 use anyhow::{Result, ensure};
 use indicatif::ProgressBar;
 
+use super::chain_objects::ChainObjects;
 use super::clock::parse_time;
 use super::generation::Chain;
 use super::generation_store::{ExportedName, GenerationStore, list_exported_names};
 use super::git::RefListing;
 use super::import::{DestinationArguments, Import, build_outcome};
+use super::push::ObjectSource;
 use super::revocations::restore_revocations;
 use crate::bulk::{Outcome, Selection, Selector};
 use crate::client::Client;
@@ -92,7 +94,11 @@ pub(crate) fn restore_repositories(
         let manifest = &chain.get_last().manifest;
         let recorded_limit = manifest.id.is_some().then_some(manifest.max_stored_size);
         let recorded_rules = manifest.write_rules.as_ref();
-        restore_chain(&Import { client, name, destination, bar, recorded_limit, recorded_rules }, &chain)
+        let allows_fsck_errors = manifest.allow_fsck_errors;
+        restore_chain(
+            &Import { client, name, destination, bar, recorded_limit, recorded_rules, allows_fsck_errors },
+            &chain,
+        )
     };
     let parallelism = &destination.transfer.parallelism;
     parallelism.process_repositories(output, &names, |entry| &entry.name, restore_repository)?;
@@ -108,9 +114,13 @@ fn restore_chain(import: &Import, chain: &Chain) -> Result<Outcome> {
         chain.verify_bundles()?;
         build_outcome(false, &listing.refs)
     } else {
-        let directory = import.destination.transfer.create_clone_directory()?;
-        chain.extract_objects(directory.path(), import.bar)?;
-        import.import_clone(directory.path(), settings, &listing.refs)?
+        let bundles = chain.open_bundles().collect::<Result<_>>()?;
+        let objects = ChainObjects::new(bundles, settings.object_format, &import.destination.transfer);
+        // Without a checksum, only the extraction detects damage before the repository is changed.
+        if generation.manifest.bundles.iter().any(|entry| entry.xxh3_128.is_none()) {
+            objects.extract_objects(import.bar)?;
+        }
+        import.import_objects(ObjectSource::Chain(&objects), settings, &listing.refs)?
     };
     outcome.detail += &format!(", generation {}", generation.number);
     let warnings =

@@ -8,7 +8,10 @@ use refquorum_types::iterate_ancestors;
 use serde_json::{Value, json};
 use ureq::http::Method;
 
-use super::push::{Push, RefUpdate, is_push_too_large, is_rejected_with};
+use super::chain_pack::ChainPack;
+use super::push::{
+    ObjectSource, Push, RefUpdate, is_push_retryable, is_push_too_large, is_rejected_with, is_rejection,
+};
 use crate::client::RefMap;
 
 /// The refs in one push or transaction. An interrupted import resumes after its last complete push.
@@ -48,6 +51,11 @@ pub(super) struct Upload<'a> {
 impl Upload<'_> {
     /// Deletes no ref until the repository has all objects of `source_refs`, unless it has no room for new refs.
     pub fn upload_refs(&mut self, source_refs: &RefMap, default_branch: &str) -> Result<()> {
+        match self.push_exported_packs(source_refs) {
+            // The steps below divide a push and omit unreachable objects, so they may not be rejected.
+            Err(error) if is_rejection(&error) && !is_push_retryable(&error) => {}
+            result => result?,
+        }
         let (blocked_refs, free_refs): (Vec<_>, Vec<_>) = self
             .list_missing_refs(source_refs)
             .into_iter()
@@ -64,6 +72,24 @@ impl Upload<'_> {
         self.set_default_branch(default_branch)?;
         self.push_remaining_refs(source_refs)?;
         self.delete_staging_refs(source_refs)
+    }
+
+    /// Fills a repository without refs from the packs of a chain, without unpacking them.
+    fn push_exported_packs(&mut self, source_refs: &RefMap) -> Result<()> {
+        let ObjectSource::Chain(objects) = self.push.source else { return Ok(()) };
+        if !self.remote_refs.is_empty() {
+            return Ok(());
+        }
+        let updates: Vec<_> =
+            source_refs.iter().map(|(name, new_oid)| RefUpdate { name, old_oid: None, new_oid }).collect();
+        // The first push has all objects.
+        let mut bundles = objects.bundles.as_slice();
+        for batch in updates.chunks(BATCH_REF_COUNT) {
+            let pack = ChainPack::from_bundles(std::mem::take(&mut bundles), self.push.object_format)?;
+            self.push.send_pack(batch, pack.size, pack)?;
+            self.remote_refs.extend(batch.iter().map(|update| (update.name.into(), update.new_oid.into())));
+        }
+        Ok(())
     }
 
     /// Deleted refs count towards `max_refs_size` until their purge, which a rejection starts in the background.
