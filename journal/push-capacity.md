@@ -143,3 +143,8 @@ whole-push p99 of 188 ms and a lookup p99 of 77 ms. The cores, the disk and the 
 With the whole measurement under `chrt -f 1`, an idle 1 ms link had a p99 of 1.06 ms and a 25 ms link 25.12 ms. Beside a bulk transfer
 they had 1.07 to 1.10 and 25.09 ms, against 1.20 and 25.6 to 25.8 ms at nice -10. At 200,000 messages/s the near p99 was still 1.49 ms.
 A real-time policy was not adopted: its effect on the nodes that share the cores was not measured.
+
+## The profile with endorsements
+
+One profile of 6e78c259 at 7,000 POSTs/s, without LTO on a shared machine, suggests that the replica's thread limits the rate, rather than the task that inserts the packs.
+The thread took 87 µs per push, and the task 42, of which insertion was 18. Of the thread's time, 19% built and appended records (6% for events), and 14% looked up registers.

@@ -7,7 +7,7 @@ use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::crypto::aws_lc_rs::kx_group::{SECP256R1, SECP384R1, X25519, X25519MLKEM768};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, ClientConnection, HandshakeKind, RootCertStore};
+use rustls::{CipherSuite, ClientConfig, ClientConnection, HandshakeKind, RootCertStore};
 
 use crate::harness::*;
 
@@ -33,6 +33,8 @@ fn accepts_the_first_key_share_unless_the_client_supports_the_post_quantum_group
         connection.complete_io(&mut TcpStream::connect(address).unwrap()).unwrap();
         assert_eq!(connection.negotiated_key_exchange_group().unwrap().name(), expected_group.name());
         assert_eq!(connection.handshake_kind(), Some(HandshakeKind::Full));
+        let cipher_suite = connection.negotiated_cipher_suite().unwrap().suite();
+        assert_eq!(cipher_suite, CipherSuite::TLS13_AES_128_GCM_SHA256);
     }
 }
 

@@ -10,7 +10,7 @@ use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::Acceptor;
-use rustls::{NamedGroup, ServerConfig};
+use rustls::{CipherSuite, NamedGroup, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
@@ -19,6 +19,8 @@ use crate::error::NodeError;
 
 /// Selected whenever the client supports it.
 const POST_QUANTUM_GROUP: NamedGroup = NamedGroup::X25519MLKEM768;
+/// x86 CPUs have instructions for SHA-256, but rarely for SHA-384. See `journal/tls.md`.
+const PREFERRED_CIPHER_SUITE: CipherSuite = CipherSuite::TLS13_AES_128_GCM_SHA256;
 
 /// Has one configuration per classical key exchange group. Given several, rustls selects P-384, for which few clients
 /// send a key share, so that the handshake takes another round trip.
@@ -54,7 +56,8 @@ pub(crate) fn load_acceptor(config: &HttpsConfig) -> Result<TlsAcceptor, NodeErr
     let key_pem = std::fs::read(&config.key_file).map_err(|error| build_error(&config.key_file, error))?;
     let key = PrivateKeyDer::from_pem_slice(&key_pem)
         .map_err(|_| build_error(&config.key_file, "expected a PEM private key"))?;
-    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+    provider.cipher_suites.sort_by_key(|suite| suite.suite() != PREFERRED_CIPHER_SUITE);
     let build_config = |name| {
         let mut kx_groups = provider.kx_groups.clone();
         kx_groups.retain(|group| [POST_QUANTUM_GROUP, name].contains(&group.name()));
@@ -66,6 +69,7 @@ pub(crate) fn load_acceptor(config: &HttpsConfig) -> Result<TlsAcceptor, NodeErr
                 })
                 .map_err(|error| build_error(&config.key_file, error))?;
         server_config.alpn_protocols = vec![b"http/1.1".into()];
+        server_config.ignore_client_order = true;
         Ok((name, Arc::new(server_config)))
     };
     let names =
