@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::RwLock;
 use refquorum_cluster::Cluster;
 use refquorum_config::{NodeConfig, TokenKeys};
 use tokio::signal::unix::{SignalKind, signal};
@@ -18,7 +17,7 @@ use crate::listener::{accept_connections, bind_listener};
 use crate::metrics::Metrics;
 use crate::peer_requests::PeerRequestHandler;
 use crate::state::{Server, Shutdown};
-use crate::tls::load_acceptor;
+use crate::tls::TlsAcceptor;
 use crate::token::TokenAuthority;
 
 /// How long requests in progress may take after SIGTERM or SIGINT.
@@ -29,7 +28,7 @@ impl Server {
     fn reload_files(&self) {
         let config = &self.cluster.context.config;
         let reload_certificate = || match config.http.tls.as_ref().zip(self.tls_acceptor.as_ref()) {
-            Some((files, acceptor)) => load_acceptor(files).map(|loaded| *acceptor.write() = loaded),
+            Some((files, acceptor)) => acceptor.reload_certificate(files),
             None => Ok(()),
         };
         let replace_keys = |keys| {
@@ -56,7 +55,7 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     let install_handler = |kind| signal(kind).map_err(NodeError::Signal);
     let mut hangups = install_handler(SignalKind::hangup())?;
     let token_keys = TokenKeys::load_file(&config.token_key_file)?;
-    let tls_acceptor = config.http.tls.as_ref().map(load_acceptor).transpose()?.map(RwLock::new);
+    let tls_acceptor = config.http.tls.as_ref().map(|files| TlsAcceptor::new(files, config.worker_threads)).transpose()?;
     let address = config.http.listen_address;
     let connections = ConnectionTable::new(&config.limits);
     let executors = Executors::start_threads(config.worker_threads).map_err(NodeError::Thread)?;

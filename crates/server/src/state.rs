@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use parking_lot::RwLock;
 use refquorum_cluster::Cluster;
 use refquorum_config::Limits;
 use tokio::sync::watch;
@@ -20,7 +19,7 @@ use crate::token::TokenAuthority;
 pub(crate) struct Server {
     pub cluster: Arc<Cluster>,
     pub tokens: TokenAuthority,
-    pub tls_acceptor: Option<RwLock<TlsAcceptor>>,
+    pub tls_acceptor: Option<TlsAcceptor>,
     pub connections: Arc<ConnectionTable>,
     pub executors: Executors,
     pub hot_repositories: HotRepositories,

@@ -27,6 +27,10 @@ impl BackgroundRuntime {
         Self::start_workers("frames", thread_count, || set_thread_priority(ThreadPriority::High))
     }
 
+    pub fn new_for_handshakes(thread_count: usize) -> io::Result<Self> {
+        Self::start_workers("handshake", thread_count, || set_thread_priority(ThreadPriority::Low))
+    }
+
     /// Returns a runtime for long computations in `spawn_blocking`, which run at a low priority.
     pub(crate) fn new_for_blocking() -> io::Result<Self> {
         let mut builder = Builder::new_current_thread();

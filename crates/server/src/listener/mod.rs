@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::Duration;
 
-use futures_util::FutureExt;
+use futures_util::{FutureExt, TryFutureExt};
 use futures_util::future::BoxFuture;
 use http::Request;
 use hyper::body::Incoming;
@@ -102,12 +102,12 @@ fn spawn_connection(
 
 async fn serve_socket(server: Arc<Server>, state: Arc<ConnectionState>, stream: TcpStream) -> io::Result<()> {
     let socket = MovableSocket::new(stream);
-    let Some(handshake) = server.tls_acceptor.as_ref().map(|acceptor| acceptor.read().clone()) else {
+    let Some(acceptor) = &server.tls_acceptor else {
         return serve_connection(&server, &state, socket).await;
     };
-    // The box keeps the TLS state out of the task of a plain connection.
-    Box::pin(async { serve_connection(&server, &state, handshake.accept_connection(socket).await?).await })
-        .await
+    // The boxes keep the TLS state out of the task of a plain connection.
+    let stream = Box::pin(acceptor.accept_connection(socket).map_ok(Box::new)).await?;
+    Box::pin(serve_connection(&server, &state, stream)).await
 }
 
 async fn serve_connection(
