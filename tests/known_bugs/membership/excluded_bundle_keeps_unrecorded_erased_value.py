@@ -1,17 +1,15 @@
-"""An excluded node saves an erased value in a bundle, because 2,048 later values have displaced its hash.
+"""An excluded node saves an erased value in a bundle, because 512 later values have displaced its record.
 
-With `--control`, the erasure has a retention of 0, which needs no hashes.
+With `--control`, the erasure removes only that value.
 """
 
 import shutil
-import time
 
 from cluster_support import IS_CONTROL, MAIN, REPOSITORY, create_commit, describe_result, run_program, update_refs
 from support import NODES, Cluster, Verdict, run_test, wait_until
 
 ERASED_REF, LOST_NODES = "refs/heads/erased", ["east-2", "west-2"]
-LATER_REFS = [f"refs/heads/later-{index}" for index in range(2048)]
-RETENTION = "0s" if IS_CONTROL else "1s"
+LATER_REFS = [] if IS_CONTROL else [f"refs/heads/later-{index}" for index in range(512)]
 
 
 def test_bundle(cluster: Cluster) -> Verdict:
@@ -28,12 +26,10 @@ def test_bundle(cluster: Cluster) -> Verdict:
     shutil.copytree(data_directory, image_directory)
     cluster.start_nodes(["far-1"])
     update_refs(cluster, "east-1", [(ERASED_REF, erased_oid, None)])
-    later_oid = create_commit(cluster, "east-1", LATER_REFS[0], None, "later")
-    update_refs(cluster, "east-1", [(name, None, later_oid) for name in LATER_REFS[1:]])
-    update_refs(cluster, "east-1", [(name, later_oid, None) for name in LATER_REFS])
+    for name in LATER_REFS:
+        update_refs(cluster, "east-1", [(name, create_commit(cluster, "east-1", name, None, name), None)])
     wait_until_converged()
-    time.sleep(5)
-    result = run_program(cluster.binary, "repo", "gc", REPOSITORY, "--retention", RETENTION, "--dir", cluster.directory)
+    result = run_program(cluster.binary, "repo", "gc", REPOSITORY, "--retention", "0s", "--dir", cluster.directory)
     assert result.returncode == 0, f"erasure: {describe_result(result)}"
 
     cluster.kill_nodes(["far-1", *LOST_NODES])

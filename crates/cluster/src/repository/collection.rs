@@ -28,18 +28,14 @@ impl ConfirmedRepository {
     /// Like [`Self::collect_garbage`] on every replica, after which no node has the bytes of a removed object.
     /// Returns the replicas in the order of their names.
     pub async fn erase_garbage(&self, retention: Option<Duration>) -> Result<Vec<ReplicaErasure>> {
-        let start = self.read_erasure_start().await?;
+        let candidates = self.list_erasure_candidates().await?;
         self.truncate_history(retention, true).await?;
         let result = self.repositories.collector.erase_garbage(vec![self.get_id().clone()], retention).await;
-        let erasures =
-            result.map_err(|failures| Error::OutcomeUnknown(format!("{failures}; repeat the collection")))?;
         // A full disk can refuse this write, and must not prevent an erasure.
-        if let Some(start) = start
-            && let Err(error) = self.record_erasure(start, retention).await
-        {
-            tracing::warn!(repository = ?self.get_id(), %error, "cannot record the erasure");
+        if let Err(error) = self.record_erased_values(candidates).await {
+            tracing::warn!(repository = ?self.get_id(), %error, "cannot record the erased values");
         }
-        Ok(erasures)
+        result.map_err(|failures| Error::OutcomeUnknown(format!("{failures}; repeat the collection")))
     }
 }
 

@@ -78,7 +78,7 @@ impl Service for Repositories {
             self,
             Self::serve_pack_stream,
         );
-        router.add_rpc::<history::completed_erasures::ConfirmCompleteness>(&self.replicas);
+        router.add_rpc::<history::erased_values::ConfirmCompleteness>(&self.replicas);
         router.add_rpc::<catalog::expiry::CheckExpiry>(self);
         router.add_rpc::<catalog::name_check::ListCheckedGroups>(self);
         router.add_rpc::<catalog::nameless::FindCreationNames>(self);

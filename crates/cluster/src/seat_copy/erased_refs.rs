@@ -1,77 +1,80 @@
 //! Keeps the refs that an erasure has removed out of the bundles of excluded data.
 //!
-//! A value is omitted only if a completed erasure covers it. Any other may be the only copy of an acknowledged
+//! A value is omitted only if an erasure has recorded its removal. Any other may be the only copy of an acknowledged
 //! update, so it is saved and reported. See `journal/bugs/b254-excluded-bundles-and-erasure.md`.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use refquorum_replication::{Registers, SeatCopy};
-use refquorum_types::{ClusterVersion, NodeId, RepositoryId};
+use refquorum_replication::Registers;
+use refquorum_types::{ClusterVersion, NodeId, ObjectId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use super::excluded_data::{BundleRefs, list_values};
 use crate::membership::MembershipDriver;
-use crate::repository::history::completed_erasures::{CompletedErasures, hash_value};
+use crate::repository::history::erased_values::{hash_value, list_erased_values};
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::erasure_counts::read_collected_count;
 use crate::tables::registers::horizon::Horizon;
 
-fn collect_registers(copy: SeatCopy) -> Registers {
-    let mut registers = Registers::default();
-    registers.merge_registers(copy.registers);
-    registers
-}
+const PAGE_LENGTH: usize = 4096;
 
-/// Asks for the receiver's erasure count and completed erasures. Needs cluster version 7.
+/// Asks for the receiver's erasure count, and for each name, version and oid whether an erasure has removed that
+/// value and the receiver has the objects of its successor. Needs cluster version 7.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ReadErasures(RepositoryId);
+pub(crate) struct FindErasedValues(RepositoryId, Vec<(RefName, u64, ObjectId)>);
 
-impl Rpc for ReadErasures {
-    const PATH: &'static str = "/read-erasures";
+impl Rpc for FindErasedValues {
+    const PATH: &'static str = "/find-erased-values";
     const TIMEOUT: Duration = Duration::from_mins(2);
     type Service = MembershipDriver;
-    type Response = (u64, CompletedErasures);
+    type Response = (u64, Vec<bool>);
 
     async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Self::Response> {
-        let reader = driver.clone();
-        let read_erasures = move || {
-            let registers = collect_registers(reader.read_seat_copy(&self.0)?);
+        let (Self(repository, values), reader) = (self, driver.clone());
+        let find_values = move || {
+            let mut registers = Registers::default();
+            registers.merge_registers(reader.read_seat_copy(&repository)?.registers);
+            let mut erased_values = list_erased_values(&registers)?;
+            // If the recovery has lost the successor, only the erased value may reach their common ancestors.
+            let successors = Vec::from_iter(erased_values.iter().filter_map(|value| value.successor));
+            let pin = reader.context.storage.open_objects(&repository).pin_objects(&successors)?;
+            erased_values.retain(|value| value.successor.is_none_or(|oid| !pin.get_missing().contains(&oid)));
+            let hashes = BTreeSet::from_iter(erased_values.iter().map(|value| value.hash));
+            let is_erased = |(name, version, oid)| hashes.contains(&hash_value(&name, version, oid));
             Ok((
                 Horizon::from_registers(&registers).erasure_count,
-                CompletedErasures::from_registers(&registers)?,
+                values.into_iter().map(is_erased).collect(),
             ))
         };
-        driver.context.run_blocking(read_erasures).await
+        driver.context.run_blocking(find_values).await
     }
 }
 
 impl MembershipDriver {
     /// Returns the current and voted refs for the bundle of `repository`, and whether they may reach erased objects.
-    /// `generation` is that of the excluded data.
     pub(super) async fn list_unerased_refs(
         self: &Arc<Self>,
         repository: &RepositoryId,
-        generation: u64,
         member: Option<NodeId>,
     ) -> RpcResult<(BundleRefs, bool)> {
         let (driver, id) = (self.clone(), repository.clone());
-        let describe_copy = |copy| (list_values(&copy), Horizon::from_registers(&collect_registers(copy)));
-        let (mut values, horizon) =
-            self.context.run_blocking(move || driver.read_seat_copy(&id).map(describe_copy)).await?;
+        let read_values = move || driver.read_seat_copy(&id).map(|copy| list_values(&copy));
+        let mut values = self.context.run_blocking(read_values).await?;
         let mut may_have_erased_objects = true;
         if let Some(member) = member.filter(|_| self.context.has_version(ClusterVersion::V7)) {
-            let (erasure_count, erasures) = self.call_node(member, ReadErasures(repository.clone())).await?;
-            may_have_erased_objects =
-                erasure_count > read_collected_count(&self.context.storage, repository)?;
-            if erasures.erasure_counts.get(&generation).is_some_and(|count| horizon.erasure_count < *count) {
-                values.clear();
+            let collected_count = read_collected_count(&self.context.storage, repository)?;
+            let mut results = Vec::new();
+            for page in values.chunks(PAGE_LENGTH) {
+                let page = page.iter().map(|value| (value.name.clone(), value.version, value.bundle_ref.1));
+                let request = FindErasedValues(repository.clone(), page.collect());
+                let (erasure_count, page_results) = self.call_node(member, request).await?;
+                may_have_erased_objects = erasure_count > collected_count;
+                results.extend(page_results);
             }
-            let hashes = BTreeSet::from_iter(erasures.value_hashes);
-            values.retain(|value| {
-                !hashes.contains(&hash_value(&value.name, value.version, value.bundle_ref.1))
-            });
+            let mut results = results.into_iter();
+            values.retain(|_| results.next() != Some(true));
         }
         Ok((values.into_iter().map(|value| value.bundle_ref).collect(), may_have_erased_objects))
     }

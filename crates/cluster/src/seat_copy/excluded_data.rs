@@ -157,7 +157,6 @@ impl MembershipDriver {
         self: &Arc<Self>,
         map: &ClusterMap,
         group: GroupId,
-        excluded_generation: u64,
     ) -> RpcResult<()> {
         let generation = map.recoveries.get(&group).map_or(0, |recovery| recovery.generation);
         self.context.storage.wait_until_indexed(self.context.storage.get_last_position()).await;
@@ -185,7 +184,7 @@ impl MembershipDriver {
                 self.list_differing_repositories(map, CompareRefs { group, generation, hashes }).await?;
             for repository in repositories {
                 let (mut refs, may_have_erased_objects) =
-                    self.list_unerased_refs(&repository, excluded_generation, member).await?;
+                    self.list_unerased_refs(&repository, member).await?;
                 refs.extend(self.list_excluded_values(&repository, member).await?);
                 let driver = self.clone();
                 let save_bundle = move || driver.save_bundle(&repository, refs, may_have_erased_objects);

@@ -18,7 +18,7 @@ use crate::MembershipDriver;
 use crate::rpc::Router;
 
 pub(crate) fn add_routes(driver: &Arc<MembershipDriver>, router: &mut Router) {
-    router.add_rpc::<erased_refs::ReadErasures>(driver);
+    router.add_rpc::<erased_refs::FindErasedValues>(driver);
     router.add_rpc::<excluded_data::CompareRefs>(driver);
     router.add_rpc::<excluded_history::FindKnownEntries>(driver);
     router.add_rpc::<export::ExportPacks>(driver);

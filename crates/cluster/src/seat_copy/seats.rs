@@ -115,8 +115,8 @@ impl MembershipDriver {
         expected: Option<Occupancy>,
     ) -> RpcResult<()> {
         let map = self.context.require_map()?;
-        if let Some(own) = expected.as_ref().filter(|own| own.is_obsolete(&map, group)) {
-            self.save_excluded_refs(&map, group, own.generation).await?;
+        if expected.as_ref().is_some_and(|own| own.is_obsolete(&map, group)) {
+            self.save_excluded_refs(&map, group).await?;
         }
         let storage_id = expected.as_ref().map(|own| own.storage_id);
         if !self.update_state(move |state| state.begin_removal(group, expected.as_ref())).await {

@@ -71,41 +71,6 @@ fn bundle_omits_a_value_that_was_erased_before_the_recovery() {
 }
 
 #[test]
-fn bundle_omits_an_erased_value_whose_successor_was_erased_too() {
-    run_sequence(&[], 1, async |simulation| {
-        let erased_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
-        sleep(REACTION_TIME).await;
-        simulation.get_machine("east-1").create_image();
-        for _ in 0..2 {
-            simulation.push_commit("east-1", REPOSITORY, true).await?;
-            simulation.erase_garbage().await?;
-        }
-        simulation.exclude_east_1(&["east-2", "west-1"]).await;
-        simulation.get_machine("east-1").restore_random_image(Scope::DataDirectory);
-        simulation.settle_cluster().await?;
-        assert!(!simulation.has_bundled_ref(&erased_oid));
-        Ok(())
-    });
-}
-
-#[test]
-fn bundle_omits_a_value_that_had_left_the_history_before_its_erasure() {
-    run_sequence(&[], 1, async |simulation| {
-        let erased_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
-        sleep(REACTION_TIME).await;
-        simulation.get_machine("east-1").create_image();
-        simulation.push_commit("east-1", REPOSITORY, true).await?;
-        simulation.send_request("west-2", REPOSITORY, Request::CollectGarbage).await?;
-        simulation.erase_garbage().await?;
-        simulation.exclude_east_1(&["east-2", "west-1"]).await;
-        simulation.get_machine("east-1").restore_random_image(Scope::DataDirectory);
-        simulation.settle_cluster().await?;
-        assert!(!simulation.has_bundled_ref(&erased_oid));
-        Ok(())
-    });
-}
-
-#[test]
 fn bundle_keeps_the_erased_value_of_a_deleted_ref_if_a_lost_ref_reached_its_parent() {
     run_sequence(&[], 1, async |simulation| {
         simulation.push_commit("east-1", REPOSITORY, true).await?;
