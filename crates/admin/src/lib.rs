@@ -8,7 +8,6 @@ mod connection;
 mod divergence;
 mod events;
 mod history;
-mod load;
 mod output;
 mod recovery;
 mod repository;

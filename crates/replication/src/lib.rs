@@ -37,7 +37,6 @@ mod replica;
 mod reversion;
 mod seat_copy;
 mod settings;
-mod silent_coordinator;
 mod size_limit;
 mod transaction;
 mod verification;
