@@ -33,3 +33,8 @@ Wrong guess: with 8 nodes and 70% of the peers reachable, 5,000 schedules did no
 reach 40%, they do.
 
 The whole-node simulation has the faults `OrderlyReboot` and `TicketReuse`, and four scripted sequences. The `ExecStop` line has not run under systemd.
+
+## Unfinished
+
+Commit 3ccc2a07 drafts `tolerated_rollback_count` and `cluster configure`. Its sequence with four members, of which one is empty or restored, fails
+by liveness. The cause is not established.
