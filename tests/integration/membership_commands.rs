@@ -49,6 +49,21 @@ fn refusals_name_the_awaited_nodes_until_their_site_is_declared_lost() {
 }
 
 #[test]
+fn lowered_rollback_count_lets_a_rebooted_node_merge_without_a_dead_site() {
+    let cluster = TestCluster::start_private(&["--set", "group_count=1"]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let oid = local.commit_file("file", "1");
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    let response =
+        cluster.call_api(EAST_1, "POST", "cluster/configure", &json!({"tolerated_rollback_count": 3}));
+    assert_contains(&response.text, "tolerated_rollback_count=3 exceeds 2");
+    cluster.run_admin("cluster configure --tolerated-rollback-count 0");
+    cluster.kill_nodes(&[WEST_1, WEST_2, FAR_1]);
+    cluster.reboot_node(FAR_1).unwrap();
+    assert_eq!(remote.wait_for_refs(EAST_1)[MAIN], oid);
+}
+
+#[test]
 fn ends_a_dedication_by_its_group_after_the_purge_of_the_repository() {
     let cluster = TestCluster::start_private(&["--set", "group_count=1"]);
     let remote = cluster.create_remote();

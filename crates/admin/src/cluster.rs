@@ -44,6 +44,13 @@ pub enum ClusterCommand {
     Activate(NodeChange),
     /// Remove a node that holds no seat, once its successors vote
     Remove(NodeChange),
+    /// Change the settings of the cluster
+    Configure {
+        /// Members of a group that may be restored from older images unnoticed. Below the default of 2, groups continue
+        /// without absent members after a power loss, and further rollbacks can lose acknowledged updates
+        #[arg(long, value_name = "COUNT")]
+        tolerated_rollback_count: usize,
+    },
     /// Fail unless every group keeps a majority without these nodes
     CanStop {
         #[arg(value_name = "NODE", required = true, value_parser = parse_node_name)]
@@ -399,6 +406,14 @@ pub(crate) fn run_cluster_command(client: &Client, output: Output, command: Clus
             let response: Value = client.call_api(Method::POST, "cluster/upgrade", &Value::Null)?;
             let version = &response["cluster_version"];
             return output.print_result(&response, format_args!("cluster version {version} is active"));
+        }
+        ClusterCommand::Configure { tolerated_rollback_count: count } => {
+            let response: Value = client.call_api(
+                Method::POST,
+                "cluster/configure",
+                &json!({"tolerated_rollback_count": count}),
+            )?;
+            return output.print_result(&response, format_args!("tolerated_rollback_count is {count}"));
         }
         ClusterCommand::CanStop { node_names } => return check_stop(client, output, &node_names),
         ClusterCommand::DeclareLost(arguments) => return declare_node_lost(client, output, &arguments),

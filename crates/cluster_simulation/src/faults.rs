@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use refquorum_cluster::NodeCommand;
+use refquorum_cluster::{Credential, NodeCommand};
 use refquorum_simulation::Violation;
 use refquorum_types::{NodeId, QUORUM_SIZE, SEAT_COUNT};
 
 use crate::clocks::set_clock_offset;
 use crate::executor::pause_process;
 use crate::machine::{Machine, Scope};
+use crate::operator::run_command;
 use crate::random::{choose_item, sample_bool, sample_duration, sample_range, shuffle_items};
 use crate::scenario::FOUNDER_NAMES;
 use crate::simulation::Simulation;
@@ -56,6 +57,8 @@ pub enum Fault {
     Recover,
     /// Declares an awaited or a random node lost. It may return later.
     DeclareLost,
+    /// Lowers `tolerated_rollback_count` for the rest of the schedule.
+    LowerRollbackCount,
     PartialReturn,
     MajorityShift,
     BackupRecovery,
@@ -90,6 +93,7 @@ pub const FAULT_WEIGHTS: &[(Fault, u32)] = &[
     (Fault::Retire, 2),
     (Fault::Recover, 1),
     (Fault::DeclareLost, 3),
+    (Fault::LowerRollbackCount, 1),
     (Fault::PartialReturn, 1),
     (Fault::MajorityShift, 2),
     (Fault::BackupRecovery, 1),
@@ -104,6 +108,8 @@ pub struct FaultState {
     lost_nodes: BTreeSet<&'static str>,
     /// Whether a node has lost data without being empty. Only then can too many losses cause wrong answers.
     has_hidden_loss: bool,
+    /// The highest value that a map may have.
+    omissible_member_count: usize,
     /// Whether the operator may have to accept a loss of data.
     pub exceeds_fault_model: bool,
     /// The nodes that were erased after their removal.
@@ -115,12 +121,17 @@ pub struct FaultState {
 }
 
 impl FaultState {
+    fn get_max_loss_count(&self, is_hidden: bool) -> usize {
+        MAX_LOSS_COUNT - if is_hidden || self.has_hidden_loss { self.omissible_member_count } else { 0 }
+    }
+
     /// Forgets the losses that the cluster has repaired once every seat votes.
     pub fn forget_losses(&mut self) {
         *self = Self {
             lost_nodes: self.damaged_node.into_iter().collect(),
             has_hidden_loss: self.damaged_node.is_some(),
             damaged_node: self.damaged_node,
+            omissible_member_count: self.omissible_member_count,
             cluster_id: self.cluster_id.take(),
             ..Self::default()
         };
@@ -229,6 +240,7 @@ impl Simulation {
                 let awaited_machine = self.find_awaited_machine().await;
                 self.declare_node_lost(awaited_machine.as_ref().unwrap_or(machine)).await;
             }
+            Fault::LowerRollbackCount => _ = self.lower_rollback_count(sample_range(0..MAX_LOSS_COUNT)).await,
             Fault::PartialReturn => self.reboot_without_minority(&machines).await?,
             Fault::MajorityShift => self.shift_majority(&machines).await,
             Fault::BackupRecovery => self.recover_from_backup(&machines).await?,
@@ -257,6 +269,22 @@ impl Simulation {
         }
     }
 
+    /// Returns whether the command was acknowledged. It is not sent if the present losses exceed `count`.
+    pub async fn lower_rollback_count(&self, count: usize) -> bool {
+        {
+            let state = &mut *self.faults.borrow_mut();
+            if state.has_hidden_loss && state.lost_nodes.len() > count {
+                return false;
+            }
+            state.omissible_member_count = state.omissible_member_count.max(MAX_LOSS_COUNT - count);
+        }
+        let machine = self.choose_machine();
+        let command = run_command(&machine, async move |cluster| {
+            cluster.membership.set_tolerated_rollback_count(Credential::for_node(), count).await
+        });
+        command.await.inspect(|_| self.count_event("command Configure")).is_ok()
+    }
+
     pub fn create_images(&self) {
         self.machines.iter().for_each(|machine| machine.create_image());
     }
@@ -283,8 +311,8 @@ impl Simulation {
     pub fn try_record_losses(&self, machines: &[Rc<Machine>], is_hidden: bool) -> bool {
         let state = self.faults.borrow();
         let new_count = machines.iter().filter(|machine| !state.lost_nodes.contains(machine.name)).count();
-        let is_allowed =
-            state.lost_nodes.len() + new_count <= MAX_LOSS_COUNT || !self.recorder.borrow().is_recording();
+        let is_allowed = state.lost_nodes.len() + new_count <= state.get_max_loss_count(is_hidden)
+            || !self.recorder.borrow().is_recording();
         drop(state);
         if is_allowed {
             self.record_losses(machines, is_hidden);
@@ -296,7 +324,7 @@ impl Simulation {
         let state = &mut *self.faults.borrow_mut();
         state.lost_nodes.extend(machines.iter().map(|machine| machine.name));
         state.has_hidden_loss |= is_hidden;
-        state.exceeds_fault_model |= state.lost_nodes.len() > MAX_LOSS_COUNT;
+        state.exceeds_fault_model |= state.lost_nodes.len() > state.get_max_loss_count(is_hidden);
         // Founders that are all new cannot tell that a cluster exists.
         let are_founders_new = FOUNDER_NAMES
             .iter()

@@ -1,7 +1,8 @@
 //! Changes the map while the system group has no majority of registered occupants, as after a power loss.
 //!
 //! This is one round of Paxos whose ballot is the version of the new map, and whose quorum is every member of the
-//! system group that is not lost. Any map that a node may have adopted is held by three members, so an intact one
+//! system group that is not lost, or omitted under a lowered `tolerated_rollback_count`.
+//! Any map that a node may have adopted is held by three members, so an intact one
 //! reports it or a descendant. The new map descends from the newest that is reported.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,7 +12,7 @@ use refquorum_placement::ClusterMap;
 use refquorum_types::{NodeId, QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
 
-use crate::sources::has_sufficient_data;
+use crate::sources::{has_sufficient_data, list_intact_holders};
 use crate::{Inventory, MembershipError, PeerObserver, Result, SYSTEM_GROUP, State, View};
 
 /// Exceeds the versions of undecided writes of the map, and those that the edits of a restart consume.
@@ -106,7 +107,9 @@ impl View {
         let mut declared_nodes = self.state.list_declared_nodes();
         declared_nodes.retain(|node| absent_members.contains(node) || !self.is_reachable(peers, *node));
         let is_lost = |node| base.lost_nodes.contains(node) || declared_nodes.contains(node);
-        if members.first() != Some(&self.node_id) || !absent_members.iter().all(is_lost) {
+        let has_members = absent_members.iter().all(is_lost)
+            || base.has_required_members(SYSTEM_GROUP, |node| members.contains(&node), |_| true);
+        if members.first() != Some(&self.node_id) || !has_members {
             return None;
         }
         let own_report = self.build_report(self.node_id, None, None);
@@ -119,7 +122,7 @@ impl View {
         let registered_count =
             occupants.iter().filter(|node| test_member(**node, &|report| report.can_vote)).count();
         let is_needed = registered_count < QUORUM_SIZE
-            || absent_members.iter().any(|node| !base.lost_nodes.contains(node))
+            || absent_members.iter().any(|node| declared_nodes.contains(node))
             || occupants.iter().any(|node| test_member(*node, &|report| report.has_pending_restart));
         let has_same_map = |node: &NodeId| test_member(*node, &|report| report.map_version == base.version);
         let is_redeeming = |node: &NodeId| test_member(*node, &|report| report.has_pending_ticket);
@@ -131,13 +134,30 @@ impl View {
 }
 
 impl RestartPlan {
-    fn check_inventories<'a>(&self, inventories: impl ExactSizeIterator<Item = &'a Inventory>) -> Result<()> {
+    fn check_inventories<'a>(
+        &self,
+        omissible_member_count: usize,
+        inventories: impl ExactSizeIterator<Item = &'a Inventory>,
+    ) -> Result<()> {
         assert_eq!(inventories.len(), self.members.len(), "every member must answer");
         let holders: BTreeMap<_, _> = (self.members.iter().zip(inventories))
             .filter_map(|(node, inventory)| {
                 Some((*node, inventory.find_mergeable(&self.base, SYSTEM_GROUP)?))
             })
             .collect();
+        let mut map = self.base.set_omissible_member_count(omissible_member_count);
+        map.lost_nodes.extend(&self.declared_nodes);
+        let intact_nodes = list_intact_holders(&map, SYSTEM_GROUP, &holders);
+        if !map.has_required_members(
+            SYSTEM_GROUP,
+            |node| self.members.contains(&node),
+            |node| intact_nodes.contains(&node),
+        ) {
+            return Err(MembershipError::Conflict(format!(
+                "group 0 has {} intact members, and waits for the absent ones",
+                intact_nodes.len()
+            )));
+        }
         if self.members.len() >= QUORUM_SIZE && has_sufficient_data(&self.base, SYSTEM_GROUP, &holders, None)
         {
             return Ok(());
@@ -149,7 +169,7 @@ impl RestartPlan {
 
     /// Returns the version for the promises. `inventories` are in the order of `members`.
     pub fn select_version(&self, inventories: &[Inventory]) -> Result<u64> {
-        self.check_inventories(inventories.iter())?;
+        self.check_inventories(self.base.omissible_member_count, inventories.iter())?;
         let promised_versions = inventories.iter().map(|inventory| inventory.promised_version);
         Ok(promised_versions.fold(self.base.version, u64::max) + VERSION_INCREMENT)
     }
@@ -160,7 +180,6 @@ impl RestartPlan {
         version: u64,
         promises: &[RestartPromise<Ballot>],
     ) -> Result<ClusterMap> {
-        self.check_inventories(promises.iter().map(|promise| &promise.inventory))?;
         // Of the votes for one version, only that with the highest ballot can have been committed.
         let votes = promises.iter().flat_map(|promise| &promise.voted_maps);
         let voted_map = votes.max_by_key(|(ballot, map)| (map.version, ballot)).map(|(_, map)| map);
@@ -170,6 +189,9 @@ impl RestartPlan {
         let newest =
             voted_map.into_iter().chain(other_maps).chain([&self.base]).max_by_key(|map| map.version);
         let mut map = ClusterMap::clone(newest.expect("the base is a candidate"));
+        // The newest map may have raised `tolerated_rollback_count`.
+        let omissible_member_count = map.omissible_member_count.min(self.base.omissible_member_count);
+        self.check_inventories(omissible_member_count, promises.iter().map(|promise| &promise.inventory))?;
         for node in &self.declared_nodes {
             // The newest map may have removed the node.
             map = map.declare_node_lost(*node).unwrap_or(map);

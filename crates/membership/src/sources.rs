@@ -100,7 +100,10 @@ impl Sources {
             SourceRole::Member => {
                 // The map may have changed since the selection.
                 let is_heard = |member| member == view.node_id || nodes.clone().any(|node| node == member);
-                map.list_members(self.group).difference(&map.lost_nodes).copied().all(is_heard)
+                let mut replicas = holders.clone();
+                replicas.retain(|_, held| repository.is_none_or(|id| held.has_repository(id)));
+                let intact_nodes = list_intact_holders(map, self.group, &replicas);
+                map.has_required_members(self.group, is_heard, |node| intact_nodes.contains(&node))
                     && has_sufficient_data(map, self.group, &holders, repository)
             }
         }
@@ -114,6 +117,14 @@ pub(crate) fn count_intact_seats(
     group: GroupId,
     holders: &BTreeMap<NodeId, &Occupancy>,
 ) -> usize {
+    list_intact_holders(map, group, holders).len()
+}
+
+pub(crate) fn list_intact_holders(
+    map: &ClusterMap,
+    group: GroupId,
+    holders: &BTreeMap<NodeId, &Occupancy>,
+) -> Vec<NodeId> {
     let mut counted_nodes = Vec::new();
     for (seat_index, seat) in map.groups[group.0 as usize].seats.iter().enumerate() {
         let predecessors = map.get_predecessors(group).iter().filter(|old| old.seat_index == seat_index);
@@ -125,7 +136,7 @@ pub(crate) fn count_intact_seats(
         });
         counted_nodes.extend(holder.map(|(node, _)| node));
     }
-    counted_nodes.len()
+    counted_nodes
 }
 
 /// Returns whether `holders` have three intact replicas, or all the data from which a recovery starts. With `None`,
@@ -179,10 +190,10 @@ impl View {
             Sources { role, assumptions: assumptions.collect(), group }
         };
         let select_members = || {
-            let (mut reachable, unreachable): (Vec<_>, Vec<_>) =
-                map.list_members(group).into_iter().partition(|node| self.is_reachable(peers, *node));
-            reachable.retain(|node| *node != self.node_id);
-            let is_complete = unreachable.iter().all(|node| map.lost_nodes.contains(node));
+            let mut reachable = Vec::from_iter(map.list_members(group));
+            reachable.retain(|node| *node != self.node_id && self.is_reachable(peers, *node));
+            let is_complete =
+                map.has_required_members(group, |node| self.is_reachable(peers, node), |_| true);
             (is_complete && !reachable.is_empty()).then(|| build_sources(SourceRole::Member, &reachable))
         };
         let select_voters =

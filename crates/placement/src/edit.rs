@@ -94,6 +94,10 @@ impl ClusterMap {
         map
     }
 
+    pub fn set_omissible_member_count(&self, omissible_member_count: usize) -> Self {
+        Self { omissible_member_count, ..self.create_next_version() }
+    }
+
     /// Reverses `drain_node` or `mark_node_dead`. The node stays the occupant of the seats that have not moved.
     pub fn activate_node(&self, node: NodeId) -> Result<Self, PlacementError> {
         self.set_node_state(node, NodeState::Active)

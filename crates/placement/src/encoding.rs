@@ -41,6 +41,8 @@ pub(crate) struct EncodedMap {
     cluster_version: ClusterVersion,
     #[serde(with = "refquorum_types::added_field")]
     prepared_version: ClusterVersion,
+    #[serde(with = "refquorum_types::added_field")]
+    omissible_member_count: usize,
     unknown_fields: UnknownFields,
 }
 
@@ -108,6 +110,7 @@ impl From<ClusterMap> for EncodedMap {
             withdrawal_counts: map.withdrawal_counts,
             cluster_version: map.cluster_version,
             prepared_version: map.prepared_version,
+            omissible_member_count: map.omissible_member_count,
             unknown_fields: map.unknown_fields,
         }
     }
@@ -170,6 +173,7 @@ impl TryFrom<EncodedMap> for ClusterMap {
         map.withdrawal_counts = encoded.withdrawal_counts;
         map.cluster_version = encoded.cluster_version;
         map.prepared_version = encoded.prepared_version;
+        map.omissible_member_count = encoded.omissible_member_count;
         map.unknown_fields = encoded.unknown_fields;
         Ok(map)
     }

@@ -19,7 +19,7 @@ mod site;
 
 pub use error::PlacementError;
 pub use map::{ClusterMap, INITIAL_EPOCH, MAX_GROUP_COUNT, Node, NodeDescription, NodeState, Recovery};
-pub use members::Predecessor;
+pub use members::{MAX_ROLLBACK_COUNT, Predecessor};
 pub use planning::{Move, MoveLimits};
 pub use rebalancing::ClusterObserver;
 pub use replacement::ReplacementPolicy;

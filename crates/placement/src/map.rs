@@ -119,6 +119,8 @@ pub struct ClusterMap {
     pub cluster_version: ClusterVersion,
     /// The disk format and the oldest peer protocol of a node with this map. At least `cluster_version`.
     pub prepared_version: ClusterVersion,
+    /// [`crate::MAX_ROLLBACK_COUNT`] minus the operator's `tolerated_rollback_count`.
+    pub omissible_member_count: usize,
     pub(crate) node_indexes: BTreeMap<NodeId, usize>,
     /// A node stores and forwards the map of a newer version unchanged.
     pub(crate) unknown_fields: UnknownFields,
@@ -148,6 +150,7 @@ impl ClusterMap {
             lineage: Vec::new(),
             cluster_version: ClusterVersion::default(),
             prepared_version: ClusterVersion::default(),
+            omissible_member_count: 0,
             node_indexes,
             unknown_fields: UnknownFields::default(),
         };

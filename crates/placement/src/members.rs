@@ -2,10 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use refquorum_types::{Epoch, GroupId, NodeId, QUORUM_SIZE};
+use refquorum_types::{Epoch, GroupId, NodeId, QUORUM_SIZE, SEAT_COUNT};
 use serde::{Deserialize, Serialize};
 
 use crate::ClusterMap;
+
+/// The default and the maximum of `tolerated_rollback_count`.
+pub const MAX_ROLLBACK_COUNT: usize = SEAT_COUNT - QUORUM_SIZE;
 
 /// An earlier occupant of a seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +28,20 @@ impl ClusterMap {
     pub fn list_members(&self, group: GroupId) -> BTreeSet<NodeId> {
         let occupants = self.get_group(group).into_iter().flat_map(|group| group.seats.map(|seat| seat.node));
         occupants.chain(self.get_predecessors(group).iter().map(|predecessor| predecessor.node)).collect()
+    }
+
+    /// Returns whether a merge of `group` may continue with the members that satisfy `is_present`. Either all others are
+    /// declared lost, or `tolerated_rollback_count` leaves a margin for them and for those that fail `is_intact`.
+    pub fn has_required_members(
+        &self,
+        group: GroupId,
+        is_present: impl Fn(NodeId) -> bool,
+        is_intact: impl Fn(NodeId) -> bool,
+    ) -> bool {
+        let members = self.list_members(group);
+        members.difference(&self.lost_nodes).all(|node| is_present(*node))
+            || members.iter().filter(|node| !is_present(**node) || !is_intact(**node)).count()
+                <= self.omissible_member_count
     }
 
     pub fn is_predecessor(&self, group: GroupId, node: NodeId) -> bool {

@@ -317,6 +317,7 @@ async fn serve_admin_route(call: &Call<'_>, route: AdminRoute<'_>) -> Result<Res
         AdminRoute::DeclareNodeLost(name) => cluster::declare_node_lost(call, name).await,
         AdminRoute::DeclareSiteLost(site) => cluster::declare_site_lost(call, site).await,
         AdminRoute::CheckStop => cluster::check_stop(call),
+        AdminRoute::ConfigureCluster => cluster::configure_cluster(call).await,
         AdminRoute::ActivateNode(name) => cluster::activate_node(call, name).await,
         AdminRoute::RemoveNode(name) => cluster::remove_node(call, name).await,
         AdminRoute::UpgradeCluster => cluster::upgrade_cluster(call).await,

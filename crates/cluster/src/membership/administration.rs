@@ -35,6 +35,7 @@ pub struct ClusterStatus {
     /// Exceeds `cluster_version` while an upgrade waits for confirmations.
     pub prepared_version: ClusterVersion,
     pub group_count: usize,
+    pub tolerated_rollback_count: usize,
     /// Whether no seat has to move, no declaration is pending, and every node that holds a seat votes in all of them
     /// under this map and has checked their names.
     pub is_settled: bool,
@@ -163,6 +164,7 @@ impl MembershipDriver {
             cluster_version: map.cluster_version,
             prepared_version: map.prepared_version,
             group_count: map.groups.len(),
+            tolerated_rollback_count: refquorum_placement::MAX_ROLLBACK_COUNT - map.omissible_member_count,
             is_settled: nodes.iter().all(is_node_settled)
                 && view.state.declarations.is_empty()
                 && map.is_balanced()

@@ -2,6 +2,7 @@
 //! `docs/membership.md` states the rules.
 
 pub(crate) mod administration;
+mod configuration;
 mod declaration;
 pub(crate) mod edits;
 mod founding;

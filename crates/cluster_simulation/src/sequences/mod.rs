@@ -11,6 +11,7 @@ mod recovery;
 mod renames;
 mod retention;
 mod revocations;
+mod rollback_counts;
 mod seats;
 mod tickets;
 mod tokens;

@@ -67,6 +67,7 @@ impl View {
         self.joining_groups.iterate_groups().chain([SYSTEM_GROUP]).all(|group| {
             let seats = map.groups[group.0 as usize].seats.iter();
             seats.filter(|seat| self.is_voter(observer, group, seat.node)).count() >= QUORUM_SIZE
+                || map.has_required_members(group, |node| self.is_reachable(observer, node), |_| true)
                 || map
                     .list_members(group)
                     .difference(&lost_nodes)

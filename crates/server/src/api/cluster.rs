@@ -61,6 +61,13 @@ struct StopReport {
     nonvoting_nodes: Vec<String>,
 }
 
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct ClusterSettings {
+    /// How many members of a group may be restored from older images unnoticed: 0, 1 or the default of 2.
+    tolerated_rollback_count: usize,
+}
+
 fn build_change_response(map_version: u64) -> Response {
     build_json_response(StatusCode::OK, &MapChange { map_version })
 }
@@ -132,6 +139,18 @@ pub(crate) async fn declare_site_lost(call: &Call<'_>, site: &str) -> Result<Res
         ))
     })
     .await
+}
+
+/// Change the settings of the cluster. Needs an admin token.
+#[utoipa::path(post, path = "/cluster/configure", request_body = ClusterSettings, responses(
+    (status = 200, description = "The map has the settings", body = MapChange),
+))]
+pub(crate) async fn configure_cluster(call: &Call<'_>) -> Result<Response> {
+    let ClusterSettings { tolerated_rollback_count } = call.parse_json().await?;
+    let membership = &call.server.cluster.membership;
+    Ok(build_change_response(
+        membership.set_tolerated_rollback_count(call.credential, tolerated_rollback_count).await?,
+    ))
 }
 
 /// Check whether every group keeps a majority without some nodes. Needs an admin token.

@@ -56,6 +56,7 @@ use crate::route::Route;
         cluster::declare_node_lost,
         cluster::declare_site_lost,
         cluster::check_stop,
+        cluster::configure_cluster,
         cluster::activate_node,
         cluster::remove_node,
         cluster::recover_groups,

@@ -158,6 +158,7 @@ impl<'a> AdminRoute<'a> {
             Self::ListRevocations => (System, Query, Empty, &[]),
             Self::ReadEvents => (Catalog(None), Query, Empty, &["cursor", "wait_seconds"]),
             Self::DescribeCluster => (CalledNode, Query, Empty, &[]),
+            Self::ConfigureCluster => (System, Write, Buffered, &[]),
             Self::CheckStop => (CalledNode, Query, Empty, &["nodes"]),
             Self::DrainNode(_) => (System, Write, Empty, &[]),
             Self::ReplaceNode(_) => (System, Write, Empty, &[]),
