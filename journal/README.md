@@ -69,7 +69,6 @@ Each entry records one design decision, with the options that were tried and the
 - [Rounds on the reader threads](read-rounds.md)
 - [A complete ref history without work on the push path](ref-history.md)
 - [The speed and feature work that was taken back](refused-speed-work.md)
-- [Returning and slow replicas](replica-selection.md)
 - [Threads around a hot replica](replica-threading.md)
 - [Retention by observed running time](retention-by-running-time.md)
 - [A replica that returns](returning-replicas.md)
