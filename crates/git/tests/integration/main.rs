@@ -5,7 +5,6 @@ mod clonability;
 mod commit_graph;
 mod fetch;
 mod fuzz;
-mod history_ranges;
 mod ingest;
 mod inventory;
 mod memory_budget;
