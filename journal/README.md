@@ -64,7 +64,6 @@ Each entry records one design decision, with the options that were tried and the
 - [Small pushes beside clones and large pushes](push-interference.md)
 - [Memory of large and hostile pushes](push-memory.md)
 - [Round trips of a push](push-round-trips.md)
-- [Size filters and unshallow fetches from the segments](range-omissions.md)
 - [Read capacity and overload](read-capacity.md)
 - [Rounds on the reader threads](read-rounds.md)
 - [A complete ref history without work on the push path](ref-history.md)
