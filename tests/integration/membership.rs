@@ -273,3 +273,15 @@ fn revoked_token_is_refused_by_every_node_also_after_a_restart() {
         other.send_get(node_name, "").expect_status(200);
     }
 }
+
+#[test]
+fn lists_routes_and_forms_cells() {
+    let cluster = TestCluster::start_private(&["--sites=east=3,west=2,far=1", "--set=group_count=3"]);
+    let call_api = |method, path| cluster.call_api(WEST_1, method, path, &Value::Null).expect_json(200);
+    assert_eq!(call_api("GET", "cluster")["cell_count"], 1);
+    assert!(call_api("POST", "cluster/cells")["map_version"].is_u64());
+    let groups: Vec<[String; 5]> =
+        serde_json::from_value(call_api("GET", "cluster/routes")["groups"].take()).unwrap();
+    let seat_count = groups.iter().flatten().filter(|name| *name == EAST_3).count();
+    assert_eq!((groups.len(), seat_count), (3, 2));
+}

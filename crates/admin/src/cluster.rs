@@ -56,6 +56,8 @@ pub enum ClusterCommand {
     /// List and resolve the repositories whose replicas have diverged
     #[command(subcommand)]
     Divergence(DivergenceCommand),
+    /// Keep each placement group within a cell of about 20 nodes, as a new cluster does. Moves most seats of a large cluster
+    FormCells(ChangeArguments),
     /// Reserve five nodes for the placement group of a repository
     Dedicate {
         #[command(flatten)]
@@ -116,6 +118,8 @@ struct ClusterStatus {
     #[serde(default)]
     prepared_version: ClusterVersion,
     group_count: u64,
+    #[serde(default)]
+    cell_count: u32,
     is_settled: bool,
     awaited_nodes: Vec<String>,
     nodes: Vec<NodeStatus>,
@@ -134,6 +138,8 @@ struct NodeStatus {
     site: String,
     peer_address: String,
     weight: u64,
+    #[serde(default)]
+    cell: u32,
     state: String,
     is_declared_lost: bool,
     seat_count: u64,
@@ -305,6 +311,11 @@ fn print_status(output: Output, value: &Value) -> Result<()> {
     if !status.lineage.is_empty() {
         text += &format!("\n\nlineage (recoveries of group 0): {}", status.lineage.join(", "));
     }
+    for cell in (0..status.cell_count).filter(|_| status.cell_count > 1) {
+        let names: Vec<_> =
+            status.nodes.iter().filter(|node| node.cell == cell).map(|node| &node.name[..]).collect();
+        text += &format!("\n\ncell {cell}: {}", names.join(", "));
+    }
     for DedicatedGroup { group, nodes } in &status.dedicated_groups {
         text += &format!(
             "\n\ngroup {group} is dedicated to {}; `refquorum cluster undedicate --group {group}` ends that",
@@ -408,6 +419,7 @@ pub(crate) fn run_cluster_command(client: &Client, output: Output, command: Clus
         ClusterCommand::Replace(node) => describe_change(Method::POST, "/replace", node),
         ClusterCommand::Activate(node) => describe_change(Method::POST, "/activate", node),
         ClusterCommand::Remove(node) => describe_change(Method::DELETE, "", node),
+        ClusterCommand::FormCells(change) => (Method::POST, "cluster/cells".into(), Value::Null, change),
         ClusterCommand::Dedicate { repository, node_names, change } => (
             Method::PUT,
             format!("cluster/dedications/{}", repository.name),

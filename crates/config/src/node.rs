@@ -65,6 +65,8 @@ pub struct NodeConfig {
     /// Bytes per second that the node receives for the seats that it copies.
     #[serde(default = "get_default_copy_rate", deserialize_with = "deserialize_size")]
     pub copy_rate: u64,
+    #[serde(default, deserialize_with = "crate::units::deserialize_optional_size")]
+    pub copy_send_rate: Option<u64>,
     #[serde(default)]
     pub log_format: LogFormat,
     pub http: HttpConfig,
@@ -237,7 +239,7 @@ fn get_default_weight() -> u32 {
 }
 
 fn get_default_group_count() -> u32 {
-    256
+    4096
 }
 
 fn get_default_worker_threads() -> usize {
@@ -269,6 +271,11 @@ fn get_default_copy_rate() -> u64 {
 }
 
 impl NodeConfig {
+    /// Returns the bytes per second that the node sends for the seat copies of all its peers.
+    pub fn get_copy_send_rate(&self) -> u64 {
+        self.copy_send_rate.unwrap_or(self.copy_rate.max(get_default_copy_rate()))
+    }
+
     pub fn load_file(path: &Path) -> Result<Self, ConfigError> {
         Self::parse_toml(&file::read_text(path)?, path)
     }

@@ -118,6 +118,7 @@ fn check_ranges(config: &NodeConfig) -> Result<(), Violation> {
         ("event_retention", config.event_retention.as_secs(), 1..=u32::MAX.into()),
         ("scrub_rate", config.scrub_rate.unwrap_or(1), 1..=u64::MAX),
         ("copy_rate", config.copy_rate, 1..=u64::MAX),
+        ("copy_send_rate", config.get_copy_send_rate(), 1 << 20..=u64::MAX),
         ("limits.memory_budget", limits.memory_budget, crate::memory::MIN_MEMORY_BUDGET..=u64::MAX),
         ("packing.min_object_count", packing.min_object_count, 1..=u32::MAX.into()),
         ("packing.max_object_count", packing.max_object_count, packing.min_object_count..=u32::MAX.into()),

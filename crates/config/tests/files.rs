@@ -37,7 +37,7 @@ fn applies_defaults_and_resolves_paths_with_crlf_and_byte_order_mark() {
     assert_eq!(config.mark_file, directory.path().join("east-1.mark"));
     assert_eq!(config.http.tls.unwrap().key_file, directory.path().join("https.key"));
     assert_eq!(config.peer_network.advertised_address, "east-1.example.com:7200");
-    assert_eq!((config.group_count, config.retention), (256, Duration::from_hours(14 * 24)));
+    assert_eq!((config.group_count, config.retention), (4096, Duration::from_hours(14 * 24)));
 }
 
 #[test]

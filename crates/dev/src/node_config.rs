@@ -84,6 +84,7 @@ pub(crate) fn format_config(layout: &Layout, state: &ClusterState, node: &NodeSt
         token_key_file = (format_path(layout.get_token_key_file())?)
         worker_threads = worker_threads
         founding_delay = "0s"
+        group_count = 256
         peers = (peers.collect::<Vec<_>>())
 
         [http]

@@ -213,7 +213,9 @@ impl RecoveryPlan {
                 "the seats of a blocked group changed during the recovery".into(),
             ));
         }
-        let map = lost_nodes.iter().try_fold(current.clone(), |map, node| map.declare_node_lost(*node))?;
+        let map = lost_nodes
+            .iter()
+            .try_fold(current.clone(), |map, node| map.declare_node_lost(*node)?.replace_node(*node))?;
         let mut map = inventories.values().fold(map, |map, inventory| inventory.register_node(map));
         for &group in self.sources.keys() {
             let is_complete = |node: &NodeId| {

@@ -38,13 +38,22 @@ impl ClusterMap {
         map.groups = (0..group_count).map(|_| create_group(&map.nodes, &mut sites)).collect();
 
         // Rounding in the last groups can leave a node one seat from its target.
+        Ok(map.balance_initial_seats())
+    }
+
+    /// Divides the result of `create_initial` into cells, without a new version or epoch.
+    pub fn create_initial_cells(&self) -> Self {
+        Self { version: self.version, ..self.enable_cells() }.balance_initial_seats()
+    }
+
+    fn balance_initial_seats(mut self) -> Self {
         loop {
-            let moves = map.plan_moves(|_, _| true, MoveLimits::UNLIMITED);
+            let moves = self.plan_moves(|_, _| true, MoveLimits::UNLIMITED);
             if moves.is_empty() {
-                return Ok(map);
+                return self;
             }
             for seat_move in moves {
-                map.groups[seat_move.group.0 as usize].seats[seat_move.seat_index].node = seat_move.to;
+                self.groups[seat_move.group.0 as usize].seats[seat_move.seat_index].node = seat_move.to;
             }
         }
     }

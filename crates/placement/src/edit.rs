@@ -31,12 +31,23 @@ impl ClusterMap {
         Ok(map)
     }
 
+    /// Returns whether `node` was declared lost.
+    fn remove_declaration(&mut self, node: NodeId) -> bool {
+        self.returning_nodes.remove(&node);
+        self.replaced_nodes.remove(&node);
+        self.lost_nodes.remove(&node)
+    }
+
     /// Makes `node` a new occupant of all its seats, after its disk was lost or rolled back.
     ///
     /// The epochs increase even if `storage_id` is unchanged.
     pub fn replace_storage(&self, node: NodeId, storage_id: u64) -> Result<Self, PlacementError> {
         let mut map = self.edit_node(node, |node| node.storage_id = storage_id)?;
-        map.lost_nodes.remove(&node);
+        if map.remove_declaration(node) && map.cluster_version >= ClusterVersion::V7 {
+            let get_site = |node: NodeId| self.get_node(node).map(|node| &node.site);
+            let other_nodes = map.lost_nodes.iter().filter(|other| get_site(**other) == get_site(node));
+            map.returning_nodes.extend(other_nodes);
+        }
         for group in &mut map.groups {
             if let Some(seat_index) = group.find_seat(node) {
                 begin_occupancy(group, seat_index, node);
@@ -80,6 +91,15 @@ impl ClusterMap {
         self.set_node_state(node, NodeState::Dead)
     }
 
+    /// Marks `node` dead. Its seats wait for no timeout, even if it is declared lost.
+    pub fn replace_node(&self, node: NodeId) -> Result<Self, PlacementError> {
+        let mut map = self.mark_node_dead(node)?;
+        if map.lost_nodes.contains(&node) && map.cluster_version >= ClusterVersion::V7 {
+            map.replaced_nodes.insert(node);
+        }
+        Ok(map)
+    }
+
     /// Marks `node` dead, and lets merges proceed without it until `replace_storage`.
     pub fn declare_node_lost(&self, node: NodeId) -> Result<Self, PlacementError> {
         let mut map = self.mark_node_dead(node)?;
@@ -113,7 +133,8 @@ impl ClusterMap {
             return Err(PlacementError::NodeIsDedicated { name, group });
         }
         map.pending_moves.retain(|_, pending| pending.to != node);
-        map.lost_nodes.remove(&node);
+        map.remove_declaration(node);
+        map.node_cells.remove(&node);
         map.withdrawal_counts.remove(&node);
         map.salvage_nodes.remove(&node);
         map.index_nodes()?;

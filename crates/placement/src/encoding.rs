@@ -41,6 +41,14 @@ pub(crate) struct EncodedMap {
     cluster_version: ClusterVersion,
     #[serde(with = "refquorum_types::added_field")]
     prepared_version: ClusterVersion,
+    #[serde(with = "refquorum_types::added_field")]
+    cell_count: u32,
+    #[serde(with = "refquorum_types::added_field")]
+    node_cells: BTreeMap<NodeId, u32>,
+    #[serde(with = "refquorum_types::added_field")]
+    returning_nodes: BTreeSet<NodeId>,
+    #[serde(with = "refquorum_types::added_field")]
+    replaced_nodes: BTreeSet<NodeId>,
     unknown_fields: UnknownFields,
 }
 
@@ -108,6 +116,10 @@ impl From<ClusterMap> for EncodedMap {
             withdrawal_counts: map.withdrawal_counts,
             cluster_version: map.cluster_version,
             prepared_version: map.prepared_version,
+            cell_count: map.cell_count,
+            node_cells: map.node_cells,
+            returning_nodes: map.returning_nodes,
+            replaced_nodes: map.replaced_nodes,
             unknown_fields: map.unknown_fields,
         }
     }
@@ -170,6 +182,18 @@ impl TryFrom<EncodedMap> for ClusterMap {
         map.withdrawal_counts = encoded.withdrawal_counts;
         map.cluster_version = encoded.cluster_version;
         map.prepared_version = encoded.prepared_version;
+        let cell_count = encoded.cell_count;
+        if cell_count as usize > map.groups.len()
+            || encoded.node_cells.values().any(|cell| *cell >= cell_count)
+        {
+            return Err(PlacementError::InvalidEncoding(format!(
+                "cell_count={cell_count} exceeds the group count, or does not exceed the cell of a node"
+            )));
+        }
+        map.cell_count = encoded.cell_count;
+        map.node_cells = encoded.node_cells;
+        map.returning_nodes = encoded.returning_nodes;
+        map.replaced_nodes = encoded.replaced_nodes;
         map.unknown_fields = encoded.unknown_fields;
         Ok(map)
     }

@@ -119,6 +119,14 @@ pub struct ClusterMap {
     pub cluster_version: ClusterVersion,
     /// The disk format and the oldest peer protocol of a node with this map. At least `cluster_version`.
     pub prepared_version: ClusterVersion,
+    /// 0 for a cluster without cells.
+    pub cell_count: u32,
+    /// Empty with fewer than two cells.
+    pub(crate) node_cells: BTreeMap<NodeId, u32>,
+    /// Those of `lost_nodes` in whose site another one has returned. Their seats wait for `replacement_timeout`.
+    pub(crate) returning_nodes: BTreeSet<NodeId>,
+    /// Those of `lost_nodes` that an operator has replaced. Their seats wait for no timeout.
+    pub(crate) replaced_nodes: BTreeSet<NodeId>,
     pub(crate) node_indexes: BTreeMap<NodeId, usize>,
     /// A node stores and forwards the map of a newer version unchanged.
     pub(crate) unknown_fields: UnknownFields,
@@ -148,6 +156,10 @@ impl ClusterMap {
             lineage: Vec::new(),
             cluster_version: ClusterVersion::default(),
             prepared_version: ClusterVersion::default(),
+            cell_count: 0,
+            node_cells: BTreeMap::new(),
+            returning_nodes: BTreeSet::new(),
+            replaced_nodes: BTreeSet::new(),
             node_indexes,
             unknown_fields: UnknownFields::default(),
         };

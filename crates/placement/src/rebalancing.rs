@@ -1,14 +1,15 @@
 //! Advances the moves of a map by one step.
 //!
-//! A repair takes effect at once. Any other move is first pending: its destination makes a first copy of the group
-//! while the group still has five voters, and only then does the epoch increase.
+//! A repair takes effect at once, as does the return of a seat that is still being copied. Any other move is first
+//! pending: its destination makes a first copy of the group while the group still has five voters,
+//! and only then does the epoch increase.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use refquorum_types::{GroupId, NodeId, QUORUM_SIZE, SEAT_COUNT};
 
-use crate::{ClusterMap, Move, MoveLimits, NodeState, PlacementError};
+use crate::{ClusterMap, Move, MoveConstraints, MoveLimits, NodeState, PlacementError};
 
 /// What the planning node knows of the others.
 pub trait ClusterObserver {
@@ -22,22 +23,26 @@ pub trait ClusterObserver {
 impl ClusterMap {
     /// Returns the next version, or `None` if no move can begin, end or be cancelled.
     ///
-    /// No unresponsive node receives or releases a seat, unless it is dead.
+    /// No unresponsive node receives or releases a seat, unless it is dead or the seat is one of `failed_seats`.
     pub fn advance_moves(
         &self,
         observer: &impl ClusterObserver,
         limits: MoveLimits,
+        constraints: &MoveConstraints,
     ) -> Result<Option<Self>, PlacementError> {
-        let is_dead = |node| self.get_node(node).is_some_and(|node| node.state == NodeState::Dead);
+        let needs_repair = |group, node| {
+            self.get_node(node).is_some_and(|node| node.state == NodeState::Dead)
+                || constraints.failed_seats.contains(&(group, node))
+        };
         let is_voting = |group, node| observer.is_responsive(node) && observer.is_voting(group, node);
         let (mut due_moves, mut pending_moves) = (Vec::new(), BTreeMap::new());
         let repaired_groups = LazyCell::new(|| {
             let is_seat_voting = |group: GroupId, seat_index: usize| {
                 is_voting(group, self.groups[group.0 as usize].seats[seat_index].node)
             };
-            let moves = self.plan_moves(is_seat_voting, limits).into_iter();
+            let moves = self.plan_constrained_moves(is_seat_voting, limits, constraints).into_iter();
             moves
-                .filter(|planned| is_dead(planned.from))
+                .filter(|planned| needs_repair(planned.group, planned.from))
                 .map(|planned| planned.group)
                 .collect::<BTreeSet<_>>()
         });
@@ -47,11 +52,12 @@ impl ClusterMap {
             let voters = nodes.into_iter().filter(|node| is_voting(group, *node));
             // A dead voter without a successor does not prevent the move.
             let cancels_move = |node| {
-                is_dead(node) && (node == from || !is_voting(group, node) || repaired_groups.contains(&group))
+                needs_repair(group, node)
+                    && (node == from || !is_voting(group, node) || repaired_groups.contains(&group))
             };
             let is_cancelled = nodes.into_iter().any(cancels_move);
             let is_due = observer.is_responsive(to)
-                && match is_dead(from) {
+                && match needs_repair(group, from) {
                     true => voters.filter(|node| *node != from).count() >= QUORUM_SIZE,
                     false => !is_cancelled && voters.count() == SEAT_COUNT && observer.is_prepared(group, to),
                 };
@@ -76,11 +82,13 @@ impl ClusterMap {
                 [self, &projected].map(|map| map.groups[group.0 as usize].seats[seat_index]);
             current == next && is_voting(group, current.node)
         };
-        for seat_move in projected.plan_moves(is_seat_voting, limits) {
+        let cancels_copy =
+            |Move { group, from, to, .. }| self.is_predecessor(group, to) && !is_voting(group, from);
+        for seat_move in projected.plan_constrained_moves(is_seat_voting, limits, constraints) {
             let index = seat_move.group.0 as usize;
             if projected.groups[index] != self.groups[index] {
                 // A step moves at most one seat of a group.
-            } else if is_dead(seat_move.from) {
+            } else if needs_repair(seat_move.group, seat_move.from) || cancels_copy(seat_move) {
                 due_moves.push(seat_move);
             } else {
                 pending_moves.insert(seat_move.group, seat_move);

@@ -11,6 +11,8 @@ pub(crate) struct Site<'a> {
     pub nodes: Vec<usize>,
     /// The active nodes that may hold seats of shared groups.
     pub shared_nodes: Vec<usize>,
+    /// `shared_nodes`, and the inactive nodes that still hold seats of shared groups.
+    pub provisioned_nodes: Vec<usize>,
     pub shared_seat_count: usize,
     /// The shared groups with a seat in this site.
     pub shared_group_count: usize,
@@ -55,6 +57,13 @@ impl<'a> SiteSummary<'a> {
                 site.shared_group_count += usize::from(earlier_count == 0);
                 site.max_seats_per_group = site.max_seats_per_group.max(earlier_count + 1);
                 shared_seat_counts[node] += 1;
+            }
+        }
+        for (index, node) in map.nodes.iter().enumerate() {
+            if (node.state == NodeState::Active || shared_seat_counts[index] > 0)
+                && !dedicated_nodes.contains(&node.id)
+            {
+                sites[site_indexes[index]].provisioned_nodes.push(index);
             }
         }
         Self { sites, site_indexes, shared_seat_counts }

@@ -312,6 +312,8 @@ async fn serve_admin_route(call: &Call<'_>, route: AdminRoute<'_>) -> Result<Res
         AdminRoute::ListRevocations => tokens::list_revocations(call).await,
         AdminRoute::ReadEvents => events::read_cluster_events(call).await,
         AdminRoute::DescribeCluster => cluster::describe_cluster(call).await,
+        AdminRoute::ListRoutes => cluster::list_routes(call),
+        AdminRoute::FormCells => cluster::form_cells(call).await,
         AdminRoute::DrainNode(name) => cluster::drain_node(call, name).await,
         AdminRoute::ReplaceNode(name) => cluster::replace_node(call, name).await,
         AdminRoute::DeclareNodeLost(name) => cluster::declare_node_lost(call, name).await,

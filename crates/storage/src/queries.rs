@@ -1,5 +1,6 @@
 //! Reads of the index. They see a record once it is indexed, and may block on disk reads.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::SystemTime;
 
@@ -183,6 +184,16 @@ impl Storage {
 
     pub fn get_object_usage(&self, repository: &RepositoryId) -> io::Result<ObjectUsage> {
         Ok(self.engine.index.get_object_usage(repository)?.add_tiers(1))
+    }
+
+    /// Returns the stored bytes of the objects of each group. Blocks for a scan of one row per repository.
+    pub fn compute_group_sizes(&self) -> io::Result<BTreeMap<GroupId, u64>> {
+        let mut sizes = BTreeMap::new();
+        for item in self.engine.index.scan_prefix(&Key::new(Table::Usage), None) {
+            let repository = decode_repository(&item?.0[1..])?;
+            *sizes.entry(repository.group).or_default() += self.get_object_usage(&repository)?.stored_bytes;
+        }
+        Ok(sizes)
     }
 
     fn scan_namespace(

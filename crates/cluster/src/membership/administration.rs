@@ -35,6 +35,8 @@ pub struct ClusterStatus {
     /// Exceeds `cluster_version` while an upgrade waits for confirmations.
     pub prepared_version: ClusterVersion,
     pub group_count: usize,
+    /// 0 until an upgraded cluster enables cells.
+    pub cell_count: u32,
     /// Whether no seat has to move, no declaration is pending, and every node that holds a seat votes in all of them
     /// under this map and has checked their names.
     pub is_settled: bool,
@@ -52,6 +54,7 @@ pub struct NodeStatus {
     pub site: String,
     pub peer_address: String,
     pub weight: u32,
+    pub cell: u32,
     /// `active`, `draining` or `dead`.
     pub state: &'static str,
     pub is_declared_lost: bool,
@@ -142,7 +145,12 @@ impl MembershipDriver {
         let lost_nodes = &map.lost_nodes | &view.state.list_declared_nodes();
         let describe_node = |node: &Node| {
             let seat_count = seat_counts.get(&node.id).map_or(0, |count| *count);
-            self.describe_node(node.clone(), seat_count, lost_nodes.contains(&node.id))
+            self.describe_node(
+                node.clone(),
+                map.get_node_cell(node.id),
+                seat_count,
+                lost_nodes.contains(&node.id),
+            )
         };
         let nodes = join_all(map.nodes.iter().map(describe_node)).await;
         let is_node_settled = |node: &NodeStatus| {
@@ -163,9 +171,11 @@ impl MembershipDriver {
             cluster_version: map.cluster_version,
             prepared_version: map.prepared_version,
             group_count: map.groups.len(),
+            cell_count: map.cell_count,
             is_settled: nodes.iter().all(is_node_settled)
                 && view.state.declarations.is_empty()
                 && map.is_balanced()
+                && map.advance_cells().is_none()
                 && map.record_complete_copies(|_, _| true).is_none(),
             awaited_nodes: self.context.list_awaited_nodes(),
             nodes,
@@ -181,6 +191,7 @@ impl MembershipDriver {
     async fn describe_node(
         self: &Arc<Self>,
         node: Node,
+        cell: u32,
         seat_count: usize,
         is_declared_lost: bool,
     ) -> NodeStatus {
@@ -199,6 +210,7 @@ impl MembershipDriver {
             site,
             peer_address,
             weight,
+            cell,
             state,
             is_declared_lost,
             seat_count,
@@ -218,12 +230,28 @@ impl MembershipDriver {
             let node = find_node(map, name)?;
             Ok(Some(match command {
                 NodeCommand::Drain => map.drain_node(node)?,
-                NodeCommand::Replace => map.mark_node_dead(node)?,
+                NodeCommand::Replace => map.replace_node(node)?,
                 NodeCommand::Activate => map.activate_node(node)?,
                 NodeCommand::Remove => map.remove_node(node)?,
             }))
         };
         self.update_map(credential, edit).await
+    }
+
+    /// Returns the version of the map that has cells. The seats move in the background.
+    pub async fn form_cells(self: &Arc<Self>, credential: Credential) -> Result<u64> {
+        self.context.require_version(ClusterVersion::V7, "placement in cells")?;
+        self.update_map(credential, |map| Ok(Some(map.enable_cells()))).await
+    }
+
+    /// Returns the version of this node's map, and the names of the occupants of each group that are not dead.
+    pub fn list_routes(&self) -> Result<(u64, Vec<Vec<String>>)> {
+        let map = self.context.require_map()?;
+        let groups = map.groups.iter().map(|group| {
+            let nodes = group.seats.iter().filter_map(|seat| map.get_node(seat.node));
+            nodes.filter(|node| node.state != NodeState::Dead).map(|node| node.name.clone()).collect()
+        });
+        Ok((map.version, groups.collect()))
     }
 
     /// Reserves the named nodes for `group`, or with `None` ends the reservation.

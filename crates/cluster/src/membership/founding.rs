@@ -198,6 +198,10 @@ impl MembershipDriver {
         let promises =
             nodes.iter().map(|node| self.call_node(*node, PromiseFounding { cluster_id, settings_hash }));
         let storage_ids = try_join_all(promises).await?;
+        let map = match map.cluster_version >= refquorum_types::ClusterVersion::V7 {
+            true => self.context.run_blocking(move || map.create_initial_cells()).await,
+            false => map,
+        };
         let map = Arc::new(create_first_map(map, cluster_id, &nodes.into_iter().zip(storage_ids).collect()));
         self.adopt_first_map(map.clone()).await;
         Ok(self.broadcast_update(Some(map), Some(Arc::default())).await?)

@@ -10,6 +10,7 @@ mod rebalancer;
 mod registration;
 pub(crate) mod removals;
 mod revocation;
+mod spaces;
 mod stop_check;
 pub(crate) mod synchronization;
 #[cfg(test)]
@@ -36,6 +37,7 @@ pub struct MembershipDriver {
     registrations: RegistrationQueue,
     /// Identifies this process in the redemption of shutdown tickets. This node never stores it.
     process_nonce: OnceLock<u64>,
+    group_size_cache: spaces::GroupSizeCache,
     revocations: revocation::RevocationTasks,
     /// After a power loss, all peers ask for the digests of many groups at once.
     pub(crate) digest_scan_permits: tokio::sync::Semaphore,
@@ -52,6 +54,7 @@ impl Service for MembershipDriver {
         router.add_rpc::<founding::PromiseFounding>(self);
         router.add_rpc::<registration::RegisterNode>(self);
         revocation::add_routes(self, router);
+        router.add_rpc::<spaces::DescribeSpace>(self);
         router.add_rpc::<synchronization::FetchState>(self);
         router.add_rpc::<synchronization::OfferState>(self);
         router.add_rpc::<tickets::GrantTicket>(self);
@@ -67,6 +70,7 @@ impl MembershipDriver {
             replicas,
             registrations: RegistrationQueue::default(),
             process_nonce: OnceLock::new(),
+            group_size_cache: Default::default(),
             revocations: Default::default(),
         }
     }

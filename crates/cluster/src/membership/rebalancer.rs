@@ -7,9 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use refquorum_membership::View;
-use refquorum_placement::{ClusterMap, ClusterObserver, MoveLimits, Node, PlacementError, ReplacementPolicy};
-use refquorum_types::{GroupId, NodeId, RepositoryId};
+use refquorum_membership::{SYSTEM_GROUP, View};
+use refquorum_placement::{
+    ClusterMap, ClusterObserver, MoveConstraints, MoveLimits, Node, PlacementError, ReplacementPolicy,
+};
+use refquorum_types::{ClusterVersion, GroupId, NodeId};
 use tokio::time::Instant;
 
 use super::MembershipDriver;
@@ -17,6 +19,8 @@ use crate::Credential;
 use crate::job::{Job, JobResult, JobSpec, NextStep};
 
 const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
+/// Every reboot depends on the system group, so its seats do not wait for `replacement_timeout`.
+const SYSTEM_SEAT_TIMEOUT: Duration = Duration::from_mins(1);
 pub(super) const REBALANCER_JOB: JobSpec = JobSpec::new("rebalancer")
     .with_start_delay(PLANNING_INTERVAL)
     .with_retry(PLANNING_INTERVAL, "cannot commit a rebalancing step");
@@ -30,16 +34,18 @@ impl MembershipDriver {
         let Some(map) = view.state.map.clone() else { return Ok(NextStep::After(PLANNING_INTERVAL)) };
         job.state = self.track_failures(&map, &job.state);
         let unresponsive_since = &job.state;
-        let system_group = RepositoryId::SYSTEM.group;
-        let mut occupants = map.groups[system_group.0 as usize].seats.iter().map(|seat| seat.node);
-        if occupants.find(|node| view.is_confirmed_voter(&*self.context, system_group, *node))
+        let mut occupants = map.groups[SYSTEM_GROUP.0 as usize].seats.iter().map(|seat| seat.node);
+        if occupants.find(|node| view.is_confirmed_voter(&*self.context, SYSTEM_GROUP, *node))
             != Some(self.context.node_id)
         {
             return Ok(NextStep::After(PLANNING_INTERVAL));
         }
+        let constraints = self.collect_constraints(&map, unresponsive_since).await;
         let (driver, old_map, since) = (self.clone(), map.clone(), unresponsive_since.clone());
-        let Some(next) =
-            self.context.run_blocking(move || driver.plan_next_map(&view, &old_map, &since)).await?
+        let Some(next) = self
+            .context
+            .run_blocking(move || driver.plan_next_map(&view, &old_map, &since, &constraints))
+            .await?
         else {
             return Ok(NextStep::After(PLANNING_INTERVAL));
         };
@@ -51,6 +57,36 @@ impl MembershipDriver {
         self.update_map(Credential::for_node(), |current| Ok(is_valid(current).then(|| next.clone())))
             .await?;
         Ok(NextStep::After(PLANNING_INTERVAL))
+    }
+
+    /// Asks the nodes for their disk space only if a seat has to move.
+    async fn collect_constraints(
+        self: &Arc<Self>,
+        map: &Arc<ClusterMap>,
+        unresponsive_since: &HashMap<NodeId, Instant>,
+    ) -> MoveConstraints {
+        let list_expired_nodes = |timeout| {
+            unresponsive_since
+                .iter()
+                .filter(move |(_, since)| since.elapsed() >= timeout)
+                .map(|(node, _)| *node)
+        };
+        let mut constraints = MoveConstraints {
+            spaces: self.context.has_version(ClusterVersion::V7).then(Default::default),
+            expired_nodes: list_expired_nodes(self.context.config.replacement_timeout).collect(),
+            failed_seats: list_expired_nodes(SYSTEM_SEAT_TIMEOUT)
+                .filter(|node| map.groups[SYSTEM_GROUP.0 as usize].find_seat(*node).is_some())
+                .map(|node| (SYSTEM_GROUP, node))
+                .collect(),
+        };
+        let task_map = map.clone();
+        if let Some(spaces) = &mut constraints.spaces
+            && (!constraints.failed_seats.is_empty()
+                || !self.context.run_blocking(move || task_map.is_balanced()).await)
+        {
+            *spaces = self.collect_spaces(map).await;
+        }
+        constraints
     }
 
     /// Returns the time since which each unresponsive node has been so. When a long outage of a site begins to
@@ -79,6 +115,7 @@ impl MembershipDriver {
         view: &View,
         map: &ClusterMap,
         unresponsive_since: &HashMap<NodeId, Instant>,
+        constraints: &MoveConstraints,
     ) -> Result<Option<ClusterMap>, PlacementError> {
         let policy =
             ReplacementPolicy { dead_timeout: self.context.config.replacement_timeout, ..Default::default() };
@@ -89,13 +126,17 @@ impl MembershipDriver {
             tracing::warn!(node = node.name, "marking a node dead after replacement_timeout");
             return map.mark_node_dead(node.id).map(Some);
         }
-        if let Some(next) = view.resolve_declarations(&*self.context, map) {
+        if let Some(next) = view.resolve_declarations(&*self.context, map).or_else(|| map.advance_cells()) {
             return Ok(Some(next));
         }
         let recorded =
             map.record_complete_copies(|group, node| view.has_complete_copy(&*self.context, group, node));
         let observer = Observer { driver: self, view, unresponsive_since };
-        Ok(recorded.as_ref().unwrap_or(map).advance_moves(&observer, MoveLimits::default())?.or(recorded))
+        Ok(recorded
+            .as_ref()
+            .unwrap_or(map)
+            .advance_moves(&observer, MoveLimits::default(), constraints)?
+            .or(recorded))
     }
 }
 

@@ -13,7 +13,7 @@ use refquorum_git::{
 };
 use refquorum_storage::{Pin, SpaceUse};
 use refquorum_transport::Body;
-use refquorum_types::{NodeId, ObjectId, RepositoryId};
+use refquorum_types::{ClusterVersion, NodeId, ObjectId, RepositoryId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
@@ -82,6 +82,9 @@ pub(crate) struct PackRequest {
     pub wants: Vec<ObjectId>,
     pub haves: Vec<ObjectId>,
     pub boundary: Boundary,
+    /// Whether the stream counts against the `copy_send_rate` of its source.
+    #[serde(with = "refquorum_types::added_field")]
+    pub is_throttled: bool,
 }
 
 impl PackRequest {
@@ -92,7 +95,7 @@ impl PackRequest {
         cache: &ObjectCache,
         output: &mut dyn Write,
     ) -> RpcResult<()> {
-        let Self { repository, mut wants, mut haves, boundary } = self;
+        let Self { repository, mut wants, mut haves, boundary, .. } = self;
         let reservation = context.memory_budget.create_reservation(ShortagePolicy::WaitOrExceed);
         let storage = &context.storage;
         let objects = storage.open_objects(&repository);
@@ -183,8 +186,13 @@ impl ObjectTransfer {
     ) -> RpcResult<Pin> {
         let tips = wants.clone();
         let download_pack = |haves| async move {
-            let request =
-                PackRequest { repository: target.id.clone(), wants, haves, boundary: Boundary::Guessed };
+            let request = PackRequest {
+                repository: target.id.clone(),
+                wants,
+                haves,
+                boundary: Boundary::Guessed,
+                is_throttled: false,
+            };
             let body = self.context.request_stream(source, PUSHED_PACK_PATH, &(id, request)).await?;
             self.download_peer_pack(body, Purpose::CatchUp).await
         };
@@ -274,8 +282,13 @@ impl ObjectTransfer {
         is_push: bool,
     ) -> RpcResult<()> {
         let _haves_pin = self.retain_stored_objects(target, &mut haves).await?;
-        let build_request =
-            |wants, haves, boundary| PackRequest { repository: target.id.clone(), wants, haves, boundary };
+        let build_request = |wants, haves, boundary| PackRequest {
+            repository: target.id.clone(),
+            wants,
+            haves,
+            boundary,
+            is_throttled: false,
+        };
         if is_push || wants.len() <= MAX_SHORT_HISTORY_LENGTH {
             let request =
                 self.request_pack(source, build_request(wants.clone(), haves.clone(), Boundary::Guessed));
@@ -310,6 +323,8 @@ impl ObjectTransfer {
             Purpose::CatchUp => vec![source],
             Purpose::Copy { .. } => self.list_pack_sources(target.id.group, source),
         };
+        let is_throttled = matches!(purpose, Purpose::Copy { is_throttled: true })
+            && self.context.has_version(ClusterVersion::V7);
         // The channel of each pack closes when its fetch ends.
         let (senders, receivers): (Vec<_>, Vec<_>) = packs.iter().map(|_| watch::channel(())).unzip();
         let assignments = packs.into_iter().zip(senders).enumerate();
@@ -324,7 +339,7 @@ impl ObjectTransfer {
                 };
                 let fetch_pack = |node, wants| {
                     let (repository, haves) = (target.id.clone(), pack.boundary.clone());
-                    self.request_pack(node, PackRequest { repository, wants, haves, boundary })
+                    self.request_pack(node, PackRequest { repository, wants, haves, boundary, is_throttled })
                         .and_then(|body| self.store_fetched_pack(target, body, dependencies.clone(), purpose))
                 };
                 let mut wants = pack.wants.clone();
@@ -436,6 +451,11 @@ impl ObjectTransfer {
         environment.produce_body(Box::new(move |writer| {
             let result = match pushed_pack {
                 Some(pack) => pack.data.write_pack(writer).map_err(Into::into),
+                None if request.is_throttled => request.write_response(
+                    &self.context,
+                    &self.object_cache,
+                    &mut self.send_throttle.limit_writer(writer),
+                ),
                 None => request.write_response(&self.context, &self.object_cache, writer),
             };
             result

@@ -49,6 +49,8 @@ pub(crate) struct ObjectTransfer {
     incoming_streams: pack_stream::IncomingStreams,
     pub repairs: Arc<RepairQueue>,
     copy_throttle: Throttle,
+    /// Applies `copy_send_rate`.
+    pub send_throttle: Throttle,
     fetch_permits: Mutex<HashMap<NodeId, Arc<Semaphore>>>,
     low_disks: disk_space::LowDisks,
     /// Has one permit for each byte that deferred attachments may still take.
@@ -119,6 +121,7 @@ impl ObjectTransfer {
             fetch_permits: Mutex::default(),
             low_disks: Default::default(),
             copy_throttle: Throttle::new(config.copy_rate),
+            send_throttle: Throttle::new(config.get_copy_send_rate()),
             deferred_bytes: Arc::new(Semaphore::new(MAX_DEFERRED_BYTES)),
             context,
         })

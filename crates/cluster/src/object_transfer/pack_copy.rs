@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures_util::{StreamExt, stream};
 use refquorum_storage::{InstalledPacks, OfferedPack, Pin, ReceivedPack};
 use refquorum_transport::Body;
-use refquorum_types::{NodeId, RepositoryId};
+use refquorum_types::{ClusterVersion, NodeId, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use super::fetch::Purpose;
@@ -35,43 +35,67 @@ impl Rpc for OfferPacks {
             return Ok(Vec::new());
         }
         let objects = transfer.context.storage.open_objects(&self.0);
-        Ok(transfer.context.run_blocking(move || objects.offer_packs()).await?)
+        let is_resumable = transfer.context.has_version(ClusterVersion::V7);
+        let offer_packs =
+            move || if is_resumable { objects.offer_resumable_packs() } else { objects.offer_packs() };
+        Ok(transfer.context.run_blocking(offer_packs).await?)
     }
 }
 
 impl ObjectTransfer {
-    /// Returns a pin of the offered segments. A failure keeps the installed packs.
+    /// Returns a pin of the offered segments. A failure keeps the installed packs, and the next call resumes after them.
     pub(crate) async fn copy_packs(
         self: &Arc<Self>,
         target: &Arc<TransferTarget>,
-        source: NodeId,
+        sources: &[NodeId],
         erasure_count: u64,
         purpose: Purpose,
     ) -> RpcResult<Option<Pin>> {
-        let (storage, local) = (self.context.storage.clone(), target.clone());
-        let count_unpacked_objects = move || {
-            let object_count = storage.get_object_usage(&local.id)?.object_count;
-            local.objects.offer_packs().map(|packs| packs.is_empty().then_some(object_count))
-        };
-        let Some(local_count) = self.context.run_blocking(count_unpacked_objects).await? else {
+        let Some((source, mut offers, mut installed)) =
+            self.select_offers(target, sources, erasure_count).await?
+        else {
             return Ok(None);
         };
-        let offers = self.call_node(source, OfferPacks(target.id.clone(), erasure_count)).await?;
-        if local_count * LOCAL_SHARE_DIVISOR >= offers.iter().map(OfferedPack::count_objects).sum() {
+        let tips: Vec<_> = offers.iter().filter_map(OfferedPack::get_tip).collect();
+        let resumed_pack_count = installed.count_packs();
+        let installed_count: u64 =
+            offers.drain(..resumed_pack_count).map(|offer| offer.count_objects()).sum();
+        let (storage, repository) = (self.context.storage.clone(), target.id.clone());
+        let usage = self.context.run_blocking(move || storage.get_object_usage(&repository)).await?;
+        let unpacked_count = usage.object_count.saturating_sub(installed_count);
+        if unpacked_count * LOCAL_SHARE_DIVISOR >= offers.iter().map(OfferedPack::count_objects).sum() {
             return Ok(None);
         }
-        let tips: Vec<_> = offers.iter().filter_map(OfferedPack::get_tip).collect();
         let pin = self.pin_objects(target, tips).await?;
         let downloads = stream::iter(offers).map(|offer| self.download_pack(target, source, offer, purpose));
-        let (mut packs, mut installed) =
-            (downloads.buffered(MAX_PARALLEL_PACK_COUNT), InstalledPacks::default());
+        let mut packs = downloads.buffered(MAX_PARALLEL_PACK_COUNT);
         while let Some(pack) = packs.next().await {
             let (pack, objects) = (pack?, target.objects.clone());
             installed = self.context.run_blocking(move || objects.install_pack(pack, installed)).await?;
             self.context.counters.fetched_packs.inc();
         }
-        tracing::info!(repository = ?target.id, %source, "copied the packs of a repository");
+        tracing::info!(repository = ?target.id, %source, resumed_pack_count, "copied the packs of a repository");
         Ok(Some(pin))
+    }
+
+    /// Returns the first of `sources` whose packs start with the local ones. Each replica packs independently, so the
+    /// packs of two sources cannot be combined.
+    async fn select_offers(
+        self: &Arc<Self>,
+        target: &TransferTarget,
+        sources: &[NodeId],
+        erasure_count: u64,
+    ) -> RpcResult<Option<(NodeId, Vec<OfferedPack>, InstalledPacks)>> {
+        for &source in sources {
+            let offers = self.call_node(source, OfferPacks(target.id.clone(), erasure_count)).await?;
+            let objects = target.objects.clone();
+            let compare_packs =
+                move || objects.find_installed_packs(&offers).map(|installed| (offers, installed));
+            if let (offers, Some(installed)) = self.context.run_blocking(compare_packs).await? {
+                return Ok(Some((source, offers, installed)));
+            }
+        }
+        Ok(None)
     }
 
     async fn download_pack(
@@ -94,8 +118,8 @@ impl ObjectTransfer {
     pub(super) async fn serve_pack_files(self: Arc<Self>, body: Body) -> RpcResult<Body> {
         let (repository, offer): (RepositoryId, OfferedPack) = read_value(body).await?;
         let objects = self.context.storage.open_objects(&repository);
-        Ok(self.context.environment.produce_body(Box::new(move |writer| {
-            let result = objects.send_pack_files(&offer, writer);
+        Ok(self.context.environment.clone().produce_body(Box::new(move |writer| {
+            let result = objects.send_pack_files(&offer, &mut self.send_throttle.limit_writer(writer));
             result
                 .inspect_err(|error| tracing::info!(?repository, %error, "cannot send a pack to a peer"))
                 .is_ok()

@@ -1,6 +1,6 @@
-//! Limits the rate at which all seat copies of a node receive data.
+//! Limits the rate at which all seat copies of a node receive or send data.
 
-use std::io::{self, BufRead, Read};
+use std::io::{self, BufRead, Read, Write};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -9,8 +9,10 @@ use tokio::time::Instant;
 
 /// A shorter delay is postponed, so that each sleep is longer than the timer's resolution.
 const MAX_BURST: Duration = Duration::from_millis(5);
+/// Bounds the interval between two writes of one among many streams.
+const MAX_WRITE_BYTES: usize = 256 << 10;
 
-pub(super) struct Throttle {
+pub(crate) struct Throttle {
     bytes_per_second: u64,
     /// The time at which `bytes_per_second` permits all bytes so far.
     next_allowed_at: Mutex<Instant>,
@@ -23,14 +25,39 @@ impl Throttle {
 
     /// Blocks until the rate permits `byte_count` more bytes.
     pub fn consume_bytes(&self, byte_count: usize) {
+        if let Some(delay) = self.reserve_bytes(byte_count) {
+            sleep_thread(delay);
+        }
+    }
+
+    pub fn limit_writer(&self, writer: impl Write) -> impl Write {
+        ThrottledWriter { throttle: self, writer }
+    }
+
+    /// Returns the delay after which the rate permits `byte_count` more bytes.
+    pub fn reserve_bytes(&self, byte_count: usize) -> Option<Duration> {
         let cost = Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second as f64);
         let (mut next_allowed_at, now) = (self.next_allowed_at.lock(), Instant::now());
         *next_allowed_at = now.max(*next_allowed_at) + cost;
         let delay = *next_allowed_at - now;
-        drop(next_allowed_at);
-        if delay > MAX_BURST {
-            sleep_thread(delay);
-        }
+        (delay > MAX_BURST).then_some(delay)
+    }
+}
+
+struct ThrottledWriter<'a, W> {
+    throttle: &'a Throttle,
+    writer: W,
+}
+
+impl<W: Write> Write for ThrottledWriter<'_, W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let chunk = &bytes[..bytes.len().min(MAX_WRITE_BYTES)];
+        self.throttle.consume_bytes(chunk.len());
+        self.writer.write_all(chunk).map(|()| chunk.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.writer.flush()
     }
 }
 

@@ -49,6 +49,7 @@ mod tests {
             .unwrap();
         let is_offered = |wants: &[ObjectId], haves: &[ObjectId], boundary| {
             let request = PackRequest {
+                is_throttled: false,
                 repository: repository.clone(),
                 wants: wants.into(),
                 haves: haves.into(),

@@ -28,6 +28,8 @@ const MAX_REGISTER_COUNT: usize = 32_768;
 const MAX_BATCHED_REPOSITORY_SIZE: u64 = 128 << 10;
 /// A batch ends with the pack that reaches this size.
 const MAX_BATCH_SIZE: usize = 4 << 20;
+/// Reduces the batches at a low `copy_send_rate`, so that the queued requests stay within their timeout.
+const MIN_BATCHES_PER_SECOND: u64 = 32;
 const BATCH_CACHE_SIZE: u64 = 1 << 20;
 
 /// Data of a source, with the state in which the source read it.
@@ -142,6 +144,8 @@ impl Rpc for ExportPacks {
     async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Self::Response> {
         let storage = driver.context.storage.clone();
         let context = driver.context.clone();
+        let max_batch_size =
+            MAX_BATCH_SIZE.min((context.config.get_copy_send_rate() / MIN_BATCHES_PER_SECOND) as usize);
         let export = move || {
             // Cold repositories must not displace the objects that clients use.
             let cache = ObjectCache::new(BATCH_CACHE_SIZE);
@@ -153,13 +157,17 @@ impl Rpc for ExportPacks {
                     && request.write_response(&context, &cache, &mut pack).is_ok();
                 batch_size += pack.len();
                 packs.push(is_written.then(|| pack.into()));
-                if batch_size >= MAX_BATCH_SIZE {
+                if batch_size >= max_batch_size {
                     break;
                 }
             }
-            Ok(packs)
+            RpcResult::Ok((packs, batch_size))
         };
-        driver.context.run_blocking(export).await
+        let (packs, batch_size) = driver.context.run_blocking(export).await?;
+        if let Some(delay) = driver.transfer.send_throttle.reserve_bytes(batch_size) {
+            tokio::time::sleep(delay).await;
+        }
+        Ok(packs)
     }
 }
 

@@ -75,6 +75,7 @@ impl Importer<'_> {
                 wants: import.wants.clone(),
                 haves: list_haves(&import.handle, &import.copies),
                 boundary: Boundary::Unknown,
+                is_throttled: false,
             };
             let request = ExportPacks(pending_imports.iter().map(build_request).collect());
             let packs = self.driver.call_node(source, request).await?;
@@ -200,7 +201,8 @@ impl Importer<'_> {
         let (transfer, target) = (&self.driver.transfer, &import.handle.transfer);
         let purpose = Purpose::Copy { is_throttled: self.is_throttled };
         let erasure_count = Horizon::from_snapshots((&*import.handle, &import.copies)).erasure_count;
-        let pin = transfer.copy_packs(target, self.sources.assumptions[0].0, erasure_count, purpose).await.unwrap_or_else(|error| {
+        let sources: Vec<_> = self.sources.assumptions.iter().map(|(node, _)| *node).collect();
+        let pin = transfer.copy_packs(target, &sources, erasure_count, purpose).await.unwrap_or_else(|error| {
             tracing::info!(repository = ?import.handle.id, %error, "cannot copy all packs; fetching their objects");
             None
         });

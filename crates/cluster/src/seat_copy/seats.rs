@@ -7,7 +7,8 @@ use foldhash::HashMap;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use refquorum_membership::{Occupancy, SeatTask, View};
-use refquorum_types::GroupId;
+use refquorum_placement::ClusterMap;
+use refquorum_types::{GroupId, NodeId};
 use tokio::time::Instant;
 
 use crate::data_directory::list_quarantine_directories;
@@ -30,6 +31,24 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_FREE_SPACE_DIVISOR: u64 = 4;
 pub(super) const SEAT_COPY_JOB: JobSpec = JobSpec::new("seat_copy");
 
+/// Tracks since when this node has retained data and has fewer seats than its target. Those seats can return to it.
+#[derive(Default)]
+struct SeatDeficit {
+    map_version: u64,
+    started_at: Option<Instant>,
+}
+
+impl SeatDeficit {
+    fn update_duration(&mut self, view: &View, node: NodeId) -> Option<Duration> {
+        let map = view.state.map.as_ref()?;
+        if std::mem::replace(&mut self.map_version, map.version) != map.version {
+            let has_deficit = view.iterate_retained_groups().next().is_some() && map.is_below_target(node);
+            self.started_at = has_deficit.then(|| self.started_at.unwrap_or_else(Instant::now));
+        }
+        self.started_at.map(|time| time.elapsed())
+    }
+}
+
 impl MembershipDriver {
     /// Runs at most one task per group at a time, so that a removal never overlaps a copy.
     pub(super) async fn run_seat_tasks(self: &Arc<Self>, job: &mut Job) -> JobResult {
@@ -40,8 +59,12 @@ impl MembershipDriver {
         let mut blocked_groups: HashMap<GroupId, Option<Instant>> = HashMap::default();
         let mut failing_since: HashMap<GroupId, Instant> = HashMap::default();
         let (mut has_quarantine, mut warned_at) = (self.has_damaged_files(), Instant::now());
+        let mut deficit = SeatDeficit::default();
         loop {
             let view = membership.view.load_full();
+            let may_regain_seats = deficit
+                .update_duration(&view, self.context.node_id)
+                .is_some_and(|duration| duration < self.context.config.replacement_timeout);
             blocked_groups.retain(|_, retry_at| retry_at.is_none_or(|time| time > Instant::now()));
             // The system group has the lowest id, so it is copied first.
             let background_groups = view
@@ -58,7 +81,7 @@ impl MembershipDriver {
                     break;
                 }
                 if !blocked_groups.contains_key(&group)
-                    && let Some(task) = self.select_task(&view, group)
+                    && let Some(task) = self.select_task(&view, group, may_regain_seats)
                 {
                     blocked_groups.insert(group, None);
                     let (driver, occupancy) = (self.clone(), view.state.occupancies.get(&group).cloned());
@@ -100,10 +123,17 @@ impl MembershipDriver {
         }
     }
 
-    fn select_task(&self, view: &View, group: GroupId) -> Option<SeatTask> {
+    fn select_task(&self, view: &View, group: GroupId, may_regain_seats: bool) -> Option<SeatTask> {
         view.select_task(&*self.context, group).filter(|task| match task {
             SeatTask::Copy(task) => self.select_sources(task).is_some(),
-            SeatTask::Removal => true,
+            SeatTask::Removal => {
+                let is_in_cell = |map: &Arc<ClusterMap>| {
+                    map.get_group_cell(group) == map.get_node_cell(self.context.node_id)
+                };
+                !(may_regain_seats
+                    && view.state.map.as_ref().is_some_and(is_in_cell)
+                    && view.state.get_mergeable_occupancy(group).is_some_and(Occupancy::is_intact))
+            }
         })
     }
 

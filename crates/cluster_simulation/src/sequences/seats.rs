@@ -185,3 +185,49 @@ fn founding_consumes_its_request() {
         Ok(())
     });
 }
+
+#[test]
+fn refills_a_seat_of_the_system_group_after_a_minute() {
+    run_sequence(&SECOND_NODE_SET, 2, async |simulation| {
+        let system_names = simulation.list_system_names().await;
+        let (observer, failed_name) = (system_names[2], system_names[0]);
+        simulation.get_machine(failed_name).kill_process();
+        sleep(Duration::from_secs(50)).await;
+        for seat_count in [1, 0] {
+            let has_seat_count =
+                |status: &ClusterStatus| find_node(status, failed_name).seat_count == seat_count;
+            let status = simulation
+                .wait_for_status(observer, &format!("seat_count={seat_count}"), has_seat_count)
+                .await?;
+            assert_eq!(find_node(&status, failed_name).state, "active");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn returning_node_regains_its_seats_without_copying_objects() {
+    run_sequence(&["east-3", "east-4", "east-5"], 10, async |simulation| {
+        for index in 0..20 {
+            let repository = format!("simulation/returning-{index}");
+            simulation.create_repository("west-1", &repository).await?;
+            simulation.push_commit("west-1", &repository, false).await?;
+        }
+        sleep(REACTION_TIME).await;
+        simulation.get_machine("east-1").kill_process();
+        sleep(REACTION_TIME).await;
+        let declare = run_command(simulation.get_machine("west-1"), async |cluster| {
+            cluster.membership.declare_node_lost(Credential::for_node(), "east-1", false).await
+        });
+        declare.await.unwrap();
+        let is_repaired =
+            |status: &ClusterStatus| status.is_settled && find_node(status, "east-1").seat_count == 0;
+        simulation.wait_for_status("west-1", "the seats have moved", is_repaired).await?;
+        simulation.start_nodes(&["east-1"]);
+        let has_returned =
+            |status: &ClusterStatus| status.is_settled && find_node(status, "east-1").seat_count == 4;
+        let status = simulation.wait_for_status("west-1", "the seats have returned", has_returned).await?;
+        assert_eq!(find_node(&status, "east-1").report.as_ref().unwrap().copied_bytes, 0);
+        Ok(())
+    });
+}

@@ -11,7 +11,7 @@ use crate::rebalancing::{Observer, PREPARED};
 
 const GROUP_COUNT: u32 = 64;
 
-fn apply_random_edit(
+pub fn apply_random_edit(
     map: &ClusterMap,
     random: &mut StdRng,
     max_weight_factor: u32,
@@ -120,11 +120,14 @@ fn pending_moves_stay_valid_and_complete_under_random_edits() {
             map = apply_random_edit(&map, &mut random, 4).unwrap_or(map);
             let unresponsive_node = map.nodes.choose(&mut random).map(|node| node.id);
             let observer = Observer { unresponsive_node, is_prepared: random.random_bool(0.3) };
-            map = map.advance_moves(&observer, MoveLimits::default()).unwrap().unwrap_or(map);
+            map = map
+                .advance_moves(&observer, MoveLimits::default(), &Default::default())
+                .unwrap()
+                .unwrap_or(map);
             assert_eq!(ClusterMap::decode_bytes(&map.encode_bytes()).as_ref(), Ok(&map), "seed={seed}");
         }
         let steps = std::iter::successors(Some(map), |map| {
-            map.advance_moves(&PREPARED, MoveLimits::default()).unwrap()
+            map.advance_moves(&PREPARED, MoveLimits::default(), &Default::default()).unwrap()
         });
         let map = steps.take(100).last().unwrap();
         assert!(map.pending_moves.is_empty(), "seed={seed}");

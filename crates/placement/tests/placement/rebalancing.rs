@@ -29,7 +29,7 @@ impl ClusterObserver for Observer {
 pub const PREPARED: Observer = Observer { unresponsive_node: None, is_prepared: true };
 
 fn advance_moves(map: &ClusterMap, observer: Observer) -> Option<ClusterMap> {
-    map.advance_moves(&observer, MoveLimits::default()).unwrap()
+    map.advance_moves(&observer, MoveLimits::default(), &Default::default()).unwrap()
 }
 
 /// Returns a map with one group, and the pending move of its seat on a draining node.

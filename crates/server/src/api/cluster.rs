@@ -17,6 +17,13 @@ struct MapChange {
 }
 
 #[derive(Serialize, ToSchema)]
+struct RoutingTable {
+    map_version: u64,
+    /// The node names of each group. A repository's index is the XXH3-64 of `OWNER/NAME` modulo the length.
+    groups: Vec<Vec<String>>,
+}
+
+#[derive(Serialize, ToSchema)]
 struct ClusterUpgrade {
     /// The active version.
     cluster_version: u16,
@@ -71,6 +78,23 @@ fn build_change_response(map_version: u64) -> Response {
 ))]
 pub(crate) async fn describe_cluster(call: &Call<'_>) -> Result<Response> {
     Ok(build_json_response(StatusCode::OK, &call.server.cluster.membership.describe_cluster().await?))
+}
+
+/// List the nodes of each placement group, for a load balancer. Needs an admin token.
+#[utoipa::path(get, path = "/cluster/routes", responses(
+    (status = 200, description = "The table by the called node's map", body = RoutingTable),
+))]
+pub(crate) fn list_routes(call: &Call<'_>) -> Result<Response> {
+    let (map_version, groups) = call.server.cluster.membership.list_routes()?;
+    Ok(build_json_response(StatusCode::OK, &RoutingTable { map_version, groups }))
+}
+
+/// Keep each placement group within a cell of about 20 nodes, as a new cluster does. Needs an admin token.
+#[utoipa::path(post, path = "/cluster/cells", responses(
+    (status = 200, description = "The change is committed, and the seats move in the background", body = MapChange),
+))]
+pub(crate) async fn form_cells(call: &Call<'_>) -> Result<Response> {
+    Ok(build_change_response(call.server.cluster.membership.form_cells(call.credential).await?))
 }
 
 /// Raise the cluster version to the newest one of the called node. No node can return to an earlier release

@@ -51,6 +51,8 @@ use crate::route::Route;
         tokens::revoke_token,
         tokens::list_revocations,
         cluster::describe_cluster,
+        cluster::list_routes,
+        cluster::form_cells,
         cluster::drain_node,
         cluster::replace_node,
         cluster::declare_node_lost,

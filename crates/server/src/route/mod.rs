@@ -47,6 +47,8 @@ pub(crate) enum AdminRoute<'a> {
     ListRevocations,
     ReadEvents,
     DescribeCluster,
+    ListRoutes,
+    FormCells,
     DrainNode(&'a str),
     ReplaceNode(&'a str),
     DeclareNodeLost(&'a str),
@@ -168,6 +170,8 @@ fn find_cluster_route<'a>(method: &str, path: &'a str) -> Option<AdminRoute<'a>>
     let (collection, item) = path.split_once('/').unwrap_or((path, ""));
     Some(match (method, collection, item.split_once('/')) {
         ("GET", "", _) if item.is_empty() => AdminRoute::DescribeCluster,
+        ("GET", "routes", _) if item.is_empty() => AdminRoute::ListRoutes,
+        ("POST", "cells", _) if item.is_empty() => AdminRoute::FormCells,
         ("POST", "nodes", Some((node, "drain"))) => AdminRoute::DrainNode(node),
         ("POST", "nodes", Some((node, "replace"))) => AdminRoute::ReplaceNode(node),
         ("POST", "nodes", Some((node, "declare-lost"))) => AdminRoute::DeclareNodeLost(node),

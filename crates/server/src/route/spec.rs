@@ -159,6 +159,8 @@ impl<'a> AdminRoute<'a> {
             Self::ReadEvents => (Catalog(None), Query, Empty, &["cursor", "wait_seconds"]),
             Self::DescribeCluster => (CalledNode, Query, Empty, &[]),
             Self::CheckStop => (CalledNode, Query, Empty, &["nodes"]),
+            Self::ListRoutes => (CalledNode, Query, Empty, &[]),
+            Self::FormCells => (System, Write, Empty, &[]),
             Self::DrainNode(_) => (System, Write, Empty, &[]),
             Self::ReplaceNode(_) => (System, Write, Empty, &[]),
             Self::DeclareNodeLost(_) | Self::DeclareSiteLost(_) => (SystemRepair, Write, Buffered, &[]),

@@ -494,7 +494,7 @@ fn copies_packs_to_another_storage_and_rejects_damaged_or_outdated_ones() {
     let main = Revision::default().push_commits(&source, 200, random);
     let branch = main.push_commits(&source, 50, random);
     source.pack_objects(main.to_default_branch()).unwrap();
-    let offers = source.offer_packs().unwrap();
+    let offers = source.offer_resumable_packs().unwrap();
     let download_pack = |index: usize, damage_bytes: &dyn Fn(&mut Vec<u8>)| {
         let mut bytes = Vec::new();
         source.send_pack_files(&offers[index], &mut bytes)?;
@@ -510,7 +510,11 @@ fn copies_packs_to_another_storage_and_rejects_damaged_or_outdated_ones() {
     storages[1].collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap();
     assert!(copy_pack(installed, 1).is_err());
 
-    (0..offers.len()).try_fold(Default::default(), copy_pack).unwrap();
+    copy_pack(Default::default(), 0).unwrap();
+    assert!(target.find_installed_packs(&offers[1..]).unwrap().is_none());
+    assert!(target.find_installed_packs(&source.offer_packs().unwrap()).unwrap().is_none());
+    let installed = target.find_installed_packs(&offers).unwrap().unwrap();
+    (1..offers.len()).try_fold(installed, copy_pack).unwrap();
     assert_eq!(check_segments(&target), check_segments(&source));
     assert_eq!(read_closure(&target, &[branch.get_oid()]).len(), count_objects(&storages[1]));
     storages[1].scrub_all().unwrap();

@@ -1,5 +1,5 @@
-//! Copies the files of packs to a replica that has none. Each prefix of one manifest's packs is closed under links and
-//! delta bases, so a copy can end after any pack.
+//! Copies the files of packs to a new replica. Each prefix of one manifest's packs is closed under links and
+//! delta bases, so a copy can end or resume after any pack.
 
 use std::io::{self, Read, Write};
 
@@ -23,6 +23,9 @@ pub struct OfferedPack {
     /// See [`crate::packs::Manifest::promoted_bytes`].
     #[serde(with = "refquorum_types::added_field")]
     promoted_bytes: Option<u64>,
+    /// The hash at the end of the pack. Only [`ObjectStore::offer_resumable_packs`] reads it.
+    #[serde(with = "refquorum_types::added_field")]
+    trailer: Vec<u8>,
 }
 
 impl OfferedPack {
@@ -46,6 +49,12 @@ pub struct ReceivedPack {
 #[derive(Default)]
 pub struct InstalledPacks(Vec<u64>);
 
+impl InstalledPacks {
+    pub fn count_packs(&self) -> usize {
+        self.0.len()
+    }
+}
+
 impl ObjectStore {
     /// Returns the packs, oldest first.
     pub fn offer_packs(&self) -> io::Result<Vec<OfferedPack>> {
@@ -55,8 +64,36 @@ impl ObjectStore {
             branch: manifest.branch.clone(),
             promoted_bytes: manifest.promoted_bytes.get(&record.data.number).copied(),
             record,
+            trailer: Vec::new(),
         };
         Ok(manifest.packs.iter().cloned().map(create_offer).collect())
+    }
+
+    /// Like [`Self::offer_packs`], for [`Self::find_installed_packs`]. Blocks for one read per pack.
+    pub fn offer_resumable_packs(&self) -> io::Result<Vec<OfferedPack>> {
+        let (_pin, mut offers) = (self.register_pin([].into()), self.offer_packs()?);
+        let length = self.repository.get_object_format().to_hash_kind().len_in_bytes();
+        for OfferedPack { record: PackRecord { data, .. }, trailer, .. } in &mut offers {
+            trailer.resize(length, 0);
+            self.engine.data_files.read_data(
+                data.number,
+                data.length.saturating_sub(length as u64),
+                trailer,
+            )?;
+        }
+        Ok(offers)
+    }
+
+    /// Returns the local packs if they are a prefix of `offers`, as after an interrupted copy. Blocks.
+    pub fn find_installed_packs(&self, offers: &[OfferedPack]) -> io::Result<Option<InstalledPacks>> {
+        let local_packs = self.offer_resumable_packs()?;
+        let is_equal = |(local, offer): (&OfferedPack, &OfferedPack)| {
+            (local.hash_seed, local.record.tip, &local.trailer)
+                == (offer.hash_seed, offer.record.tip, &offer.trailer)
+        };
+        let is_prefix = local_packs.len() <= offers.len() && local_packs.iter().zip(offers).all(is_equal);
+        Ok(is_prefix
+            .then(|| InstalledPacks(local_packs.iter().map(|local| local.record.data.number).collect())))
     }
 
     /// Writes a pack and then its index. Fails if the pack has been replaced since the offer. Blocks.
@@ -122,7 +159,7 @@ impl ObjectStore {
         if !update.manifest.packs.iter().map(|pack| &pack.data.number).eq(&installed.0) {
             return Err(io::Error::other("the local packs have changed during the copy"));
         }
-        let OfferedPack { hash_seed, branch, record, promoted_bytes } = pack.offer;
+        let OfferedPack { hash_seed, branch, record, promoted_bytes, .. } = pack.offer;
         let (data, index) = (update.adopt_file(pack.data)?, update.adopt_file(pack.index)?);
         (update.manifest.hash_seed, update.manifest.branch) = (hash_seed, branch);
         update.manifest.packs.push(PackRecord { data, index, ..record });
