@@ -2,14 +2,6 @@
 
 These commits are in the history of `main` without their changes. None has passed an independent review. All figures are single runs on a shared machine.
 
-## Repairs and cells: 12a781e6
-
-It limits repairs by free space and by 1.25 times a node's share, returns seats to an intact node, refills group 0 after a minute, limits copies
-at their sources, resumes a rebuild by pack, and adds cells, `cluster form-cells` and a routing table. Its parent does not compile.
-
-In the planner, 100 nodes in sites of 40, 40 and 20 have 2.87% fatal triples and at most 19 peers. Forming cells takes 16,416 moves, of at least 16,415.
-It lacks docs, and has passed only its own tests. A node below its seat target keeps former data for up to `replacement_timeout`, which was not checked against erasures.
-
 ## Slow and hot nodes: 832b5013
 
 A resumed node proxies its whole backlog to its neighbor, which raises the push p99 during its recovery. The draft paces those requests, broadcasts the votes of a

@@ -608,3 +608,25 @@ fn recovery_after_a_write_of_the_root_leaves_no_divergence_on_a_lagging_source()
     });
     NODES.iter().for_each(|node_name| wait_for_ref(&remote, node_name, "main", &expected_oid));
 }
+
+#[test]
+fn repair_waits_until_the_spare_node_has_space_for_the_group() {
+    let cluster = start_small_disk_cluster(&["--sites=east=3,west=2,far=1", "--set=group_count=1"]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    assert_eq!(push_file(&remote, &local, WEST_1, &generate_random_bytes(8 * MIB as usize)), None);
+    let count_seats = |node_name: &str| cluster.read_node_status(WEST_1, node_name)["seat_count"].as_u64();
+    let mut east_names = [EAST_1, EAST_2, "east-3"];
+    east_names.sort_by_key(|node_name| count_seats(node_name));
+    let [spare_name, replaced_name, _] = east_names;
+    set_free_space(&cluster, spare_name, DISK_BYTES / 8 + 4 * MIB);
+
+    cluster.run_admin(&format!("cluster replace {replaced_name} --no-wait"));
+    // The rebalancer plans twice a second.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert_eq!(count_seats(spare_name), Some(0));
+    assert_contains(&cluster.run_admin("cluster status"), "needs a node with free space");
+
+    fs::remove_file(get_filler_path(&cluster, spare_name)).unwrap();
+    wait_until("the seat has moved", || count_seats(spare_name) == Some(1));
+    cluster.wait_until_settled(WEST_1);
+}

@@ -228,17 +228,19 @@ impl ClusterStatus {
         self.nodes.iter().map(estimate_for_node).sum()
     }
 
-    /// Describes the draining and dead nodes that hold seats although their site lacks active, undedicated nodes for them.
+    /// Returns whether `node` is draining or dead, and its site lacks active, undedicated nodes for its seats.
+    fn lacks_successor(&self, node: &NodeStatus) -> bool {
+        let site_nodes = || self.nodes.iter().filter(|other| other.site == node.site);
+        let site_seat_count: u64 = site_nodes().map(|other| other.seat_count).sum();
+        let is_candidate =
+            |other: &&NodeStatus| other.state == "active" && self.count_dedicated_groups(other) == 0;
+        let active_count = site_nodes().filter(is_candidate).count() as u64;
+        node.state != "active" && node.seat_count > 0 && active_count * self.group_count < site_seat_count
+    }
+
     fn list_blocked_nodes(&self) -> impl Iterator<Item = String> {
-        let lacks_successor = |node: &&NodeStatus| {
-            let site_nodes = || self.nodes.iter().filter(|other| other.site == node.site);
-            let site_seat_count: u64 = site_nodes().map(|other| other.seat_count).sum();
-            let is_candidate =
-                |other: &&NodeStatus| other.state == "active" && self.count_dedicated_groups(other) == 0;
-            let active_count = site_nodes().filter(is_candidate).count() as u64;
-            node.state != "active" && node.seat_count > 0 && active_count * self.group_count < site_seat_count
-        };
-        self.nodes.iter().filter(lacks_successor).map(|NodeStatus { name, site, state, .. }| {
+        let blocked_nodes = self.nodes.iter().filter(|node| self.lacks_successor(node));
+        blocked_nodes.map(|NodeStatus { name, site, state, .. }| {
             format!(
                 "{name} is {state}, but its seats cannot move: add a node to site {site}, or run `refquorum cluster \
                  activate {name}`"
@@ -324,6 +326,16 @@ fn print_status(output: Output, value: &Value) -> Result<()> {
     }
     for description in status.list_blocked_nodes() {
         text += &format!("\n\n{description}");
+    }
+    let dead_nodes = status.nodes.iter().filter(|node| node.state == "dead" && node.seat_count > 0);
+    for node in dead_nodes.filter(|node| !status.lacks_successor(node)) {
+        let NodeStatus { name, seat_count, .. } = node;
+        text += &format!(
+            "\n\n{name} still holds {seat_count} seats. Each needs a node with free space in its site"
+        );
+        if node.is_declared_lost && status.cluster_version >= ClusterVersion::V7 {
+            text += &format!(", and may wait for replacement_timeout or `refquorum cluster replace {name}`");
+        }
     }
     for name in &status.awaited_nodes {
         text += &format!(

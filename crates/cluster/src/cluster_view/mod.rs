@@ -39,6 +39,8 @@ pub(crate) struct Membership {
     pub(crate) view_changes: watch::Sender<()>,
     /// The peer that last showed a newer map or revocation list.
     pub(crate) newer_peer: watch::Sender<Option<NodeId>>,
+    /// The retained groups whose removal an erasure waits for. The node does not keep them for a return of their seats.
+    pub(crate) requested_removals: parking_lot::Mutex<std::collections::BTreeSet<GroupId>>,
     pub(crate) marks: Marks,
     pub(crate) peers: Peers,
     pub(crate) peer_versions: Arc<version_gate::PeerVersions>,

@@ -142,6 +142,7 @@ impl Membership {
             node_id,
             view: Arc::new(ArcSwap::from_pointee(View::new(node_id, 0, state, false))),
             update_lock: tokio::sync::Mutex::new(()),
+            requested_removals: Default::default(),
             queued_edits: Default::default(),
             suspended_storage_id: Default::default(),
             view_changes: watch::Sender::new(()),

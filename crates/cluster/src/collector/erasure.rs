@@ -182,6 +182,7 @@ impl Collector {
             } else if context.membership.has_group_data(repository.group)
                 || context.storage.get_object_usage(repository)?.object_count > 0
             {
+                context.membership.requested_removals.lock().insert(repository.group);
                 "it retains the repository's group until all five replicas vote"
             } else {
                 return Ok(0);

@@ -8,7 +8,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use refquorum_membership::{Occupancy, SeatTask, View};
 use refquorum_placement::ClusterMap;
-use refquorum_types::{GroupId, NodeId};
+use refquorum_types::{ClusterVersion, GroupId, NodeId};
 use tokio::time::Instant;
 
 use crate::data_directory::list_quarantine_directories;
@@ -40,7 +40,8 @@ struct SeatDeficit {
 
 impl SeatDeficit {
     fn update_duration(&mut self, view: &View, node: NodeId) -> Option<Duration> {
-        let map = view.state.map.as_ref()?;
+        // At version 6 the rebalancer does not ask for retained groups.
+        let map = view.state.map.as_ref().filter(|map| map.cluster_version >= ClusterVersion::V7)?;
         if std::mem::replace(&mut self.map_version, map.version) != map.version {
             let has_deficit = view.iterate_retained_groups().next().is_some() && map.is_below_target(node);
             self.started_at = has_deficit.then(|| self.started_at.unwrap_or_else(Instant::now));
@@ -131,6 +132,7 @@ impl MembershipDriver {
                     map.get_group_cell(group) == map.get_node_cell(self.context.node_id)
                 };
                 !(may_regain_seats
+                    && !self.context.membership.requested_removals.lock().contains(&group)
                     && view.state.map.as_ref().is_some_and(is_in_cell)
                     && view.state.get_mergeable_occupancy(group).is_some_and(Occupancy::is_intact))
             }
@@ -168,6 +170,7 @@ impl MembershipDriver {
             self.record_removal(group, storage_id).await;
         }
         self.update_state(move |state| _ = state.occupancies.remove(&group)).await;
+        self.context.membership.requested_removals.lock().remove(&group);
         Ok(())
     }
 

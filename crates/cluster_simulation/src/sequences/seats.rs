@@ -231,3 +231,79 @@ fn returning_node_regains_its_seats_without_copying_objects() {
         Ok(())
     });
 }
+
+async fn list_routes(simulation: &Simulation) -> Vec<Vec<String>> {
+    let list =
+        run_command(simulation.get_machine("west-1"), async |cluster| cluster.membership.list_routes());
+    list.await.unwrap().1
+}
+
+/// B262
+#[test]
+fn site_keeps_its_seats_if_its_lost_nodes_return_one_by_one() {
+    const SITE_NAMES: [&str; 5] = ["east-1", "east-2", "east-3", "east-4", "east-5"];
+    run_sequence(&SITE_NAMES[2..], 10, async |simulation| {
+        for index in 0..20 {
+            let repository = format!("simulation/site-{index}");
+            simulation.create_repository("west-1", &repository).await?;
+            simulation.push_commit("west-1", &repository, false).await?;
+        }
+        sleep(REACTION_TIME).await;
+        let expected_routes = list_routes(simulation).await;
+        simulation.apply_to_machines(&SITE_NAMES, Machine::cut_power);
+        sleep(REACTION_TIME).await;
+        let declare = run_command(simulation.get_machine("west-1"), async |cluster| {
+            cluster.membership.declare_site_lost(Credential::for_node(), "east", true).await
+        });
+        declare.await.unwrap();
+        for name in SITE_NAMES {
+            sleep(REACTION_TIME).await;
+            let status = describe_cluster(simulation.get_machine("west-1")).await.unwrap();
+            assert_eq!(SITE_NAMES.map(|name| find_node(&status, name).seat_count), [4; 5]);
+            simulation.start_nodes(&[name]);
+        }
+        let is_settled = |status: &ClusterStatus| {
+            status.is_settled && status.nodes.iter().all(|node| node.state == "active")
+        };
+        let status = simulation.wait_for_status("west-1", "the site has returned", is_settled).await?;
+        assert_eq!(list_routes(simulation).await, expected_routes);
+        for name in SITE_NAMES {
+            assert_eq!(find_node(&status, name).report.as_ref().unwrap().copied_bytes, 0, "name={name}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn erasure_removes_a_group_that_a_node_retains_for_the_return_of_its_seat() {
+    run_sequence(&SECOND_NODE_SET, 2, async |simulation| {
+        let repository = simulation.create_repository_in_group("retained", 1).await;
+        simulation.push_commit("west-1", &repository, false).await?;
+        let planner_name = list_routes(simulation).await.remove(0).remove(0);
+        let mut replica_names = simulation.list_replica_names(&repository).await;
+        replica_names.retain(|name| name.split('-').next() != planner_name.split('-').next());
+        let (returning_name, observer) = (replica_names[0], replica_names[1]);
+        sleep(REACTION_TIME).await;
+        simulation.get_machine(returning_name).kill_process();
+        simulation.change_node_through(observer, returning_name, NodeCommand::Replace).await;
+        simulation.wait_for_status(observer, "the seat has moved", |status| status.is_settled).await?;
+
+        // The seat cannot return while the rebalancer does not reach the node.
+        let nodes = [returning_name, &planner_name].map(NodeId::from_name);
+        simulation.block_links(|sender, receiver| nodes.contains(&sender) && nodes.contains(&receiver));
+        simulation.change_node_through(observer, returning_name, NodeCommand::Activate).await;
+        simulation.start_nodes(&[returning_name]);
+        sleep(Duration::from_secs(30)).await;
+        let count_retained_groups = async || {
+            let status = describe_cluster(simulation.get_machine(observer)).await.unwrap();
+            find_node(&status, returning_name).report.as_ref().unwrap().retained_group_count
+        };
+        assert_eq!(count_retained_groups().await, 1);
+        let erasure = Call { erases_bytes: true, ..Call::new(&repository, Request::CollectGarbage) };
+        let response = simulation.send_call(simulation.get_machine(observer), erasure).await;
+        assert!(response.is_success(), "{response:?}");
+        assert_eq!(count_retained_groups().await, 0);
+        simulation.block_links(|_, _| false);
+        Ok(())
+    });
+}
