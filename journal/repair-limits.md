@@ -40,6 +40,7 @@ The third row misses the target of 1%, and its cause was not traced. The test `r
 
 ## Limits
 
-- In a site of fewer than five nodes, the others cannot take all seats of a lost node within their limit. The rest have four replicas until `replacement_timeout` or `cluster replace`.
+- In a site of fewer than five nodes, the others cannot take all seats of a lost node within their limit. With five, the last node with room may already be in the seat's group.
+  The rest have four replicas until `replacement_timeout` or `cluster replace`.
 - A node that a timeout has marked dead returns as dead, and removes its data before an operator can activate it.
 - `copy_send_rate` and the resumption of pack copies have not been measured.

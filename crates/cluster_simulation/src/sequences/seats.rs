@@ -207,7 +207,7 @@ fn refills_a_seat_of_the_system_group_after_a_minute() {
 
 #[test]
 fn returning_node_regains_its_seats_without_copying_objects() {
-    run_sequence(&["east-3", "east-4", "east-5"], 10, async |simulation| {
+    run_sequence(&["east-3", "east-4", "east-5", "east-6"], 12, async |simulation| {
         for index in 0..20 {
             let repository = format!("simulation/returning-{index}");
             simulation.create_repository("west-1", &repository).await?;
