@@ -176,3 +176,21 @@ fn status_shows_a_node_without_a_majority_as_isolated() {
     wait_until("/readyz names the cause", || read_readiness().contains("reaches no majority"));
     assert_eq!(find_row(&cluster.run_admin("cluster status"), EAST_1)[3..5], ["isolated", "8/8"]);
 }
+
+#[test]
+fn lists_a_busy_repository_only_to_an_admin() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    wait_until("the repository is among the busiest", || {
+        NODES.iter().cycle().take(50).for_each(|name| drop(remote.read_push_advertisement(name)));
+        cluster.run_admin("cluster load").contains(&remote.name)
+    });
+    let response = cluster.call_api_with_token(
+        &remote.issue_token(&[], 600).token,
+        EAST_1,
+        "GET",
+        "cluster/load",
+        &serde_json::Value::Null,
+    );
+    response.expect_status(403);
+}

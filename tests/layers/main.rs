@@ -67,6 +67,8 @@ const SERVER_LAYERS: Layers = &[
     &["metrics"],
     &["log_output"],
     &["hot_repositories"],
+    &["request_rates"],
+    &["proxy_pacing"],
     &["blocking"],
     &["route"],
     &["response"],

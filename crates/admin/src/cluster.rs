@@ -53,6 +53,8 @@ pub enum ClusterCommand {
     DeclareLost(DeclarationArguments),
     /// Restart the groups that have lost three or more disks. Acknowledged updates may be lost
     Recover(RecoveryArguments),
+    /// List the busiest repositories of the called node
+    Load,
     /// List and resolve the repositories whose replicas have diverged
     #[command(subcommand)]
     Divergence(DivergenceCommand),
@@ -403,6 +405,7 @@ pub(crate) fn run_cluster_command(client: &Client, output: Output, command: Clus
         ClusterCommand::CanStop { node_names } => return check_stop(client, output, &node_names),
         ClusterCommand::DeclareLost(arguments) => return declare_node_lost(client, output, &arguments),
         ClusterCommand::Recover(arguments) => return recover_groups(client, output, &arguments),
+        ClusterCommand::Load => return crate::load::print_load(client, output),
         ClusterCommand::Divergence(command) => return run_divergence_command(client, output, command),
         ClusterCommand::Drain(node) => describe_change(Method::POST, "/drain", node),
         ClusterCommand::Replace(node) => describe_change(Method::POST, "/replace", node),

@@ -8,6 +8,7 @@ mod connection;
 mod divergence;
 mod events;
 mod history;
+mod load;
 mod output;
 mod recovery;
 mod repository;

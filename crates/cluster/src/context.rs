@@ -27,6 +27,7 @@ use self::diverged_names::DivergedNames;
 use self::incomplete_replicas::IncompleteReplicas;
 use crate::cluster_clock::ClusterClock;
 use crate::cluster_view::Membership;
+use crate::cluster_view::peer_load::PeerLoads;
 use crate::cluster_view::relays::PeerConnectivity;
 use crate::disk_stall::LogProgress;
 use crate::encoding::{decode_value, encode_value};
@@ -82,6 +83,7 @@ pub struct NodeContext {
     pub(crate) transport: Arc<dyn PeerNetwork>,
     pub(crate) membership: Membership,
     pub(crate) peer_connectivity: PeerConnectivity,
+    pub(crate) peer_loads: PeerLoads,
     pub(crate) log_progress: LogProgress,
     pub(crate) diverged_names: DivergedNames,
     pub(crate) incomplete_replicas: IncompleteReplicas,
@@ -134,6 +136,7 @@ impl NodeContext {
             transport,
             membership,
             peer_connectivity: PeerConnectivity::default(),
+            peer_loads: PeerLoads::default(),
             log_progress: LogProgress::default(),
             key_fingerprints: ArcSwap::default(),
             counters: Counters::default(),

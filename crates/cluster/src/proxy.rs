@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use http::header::RETRY_AFTER;
 use http::{HeaderName, HeaderValue, Request, Response, StatusCode, Uri};
 use refquorum_transport::body::create_full_body;
-use refquorum_transport::{Body, BoxFuture, ProxiedRequest};
+use refquorum_transport::{Body, BoxFuture, ProxiedRequest, RequestError, ShortRequest};
 use refquorum_types::{NodeId, ObjectId, RefName};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -120,6 +120,21 @@ impl Proxy {
         handler.serve_request(request, hop_count).await
     }
 
+    /// Only ref reads measure the load of `node`, because the latency of other requests depends on their size.
+    async fn send_request(
+        &self,
+        node: NodeId,
+        request: Request<Body>,
+    ) -> Result<Response<Body>, RequestError> {
+        let read =
+            request.extensions().get::<ShortRequest>().map(|_| self.context.peer_loads.start_read(node));
+        let result = self.context.transport.send_request(node, request).await;
+        if let Some(mut read) = read {
+            read.has_failed = result.as_ref().map_or(true, |response| response.status().is_server_error());
+        }
+        result
+    }
+
     /// Proxies a client request, which has passed `hop_count` nodes before this one, to the first of `nodes`.
     /// A write that a peer has proxied keeps its [`ProxiedWrite`] extension.
     ///
@@ -153,7 +168,7 @@ impl Proxy {
         }
         let reason = tokio::select! {
             biased;
-            result = self.context.transport.send_request(node, request) => match result {
+            result = self.send_request(node, request) => match result {
                 Ok(response) => return Ok(Forwarded::Response(response)),
                 Err(error) if !error.may_have_been_sent() => return Err(Error::NoQuorum(error.to_string())),
                 Err(error) => error.to_string(),

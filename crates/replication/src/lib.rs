@@ -37,6 +37,7 @@ mod replica;
 mod reversion;
 mod seat_copy;
 mod settings;
+mod silent_coordinator;
 mod size_limit;
 mod transaction;
 mod verification;

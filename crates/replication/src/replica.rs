@@ -18,6 +18,7 @@ use crate::pending::PendingTable;
 use crate::promises::Promises;
 use crate::proposal::Proposals;
 use crate::reader::Reads;
+use crate::silent_coordinator::SentVotes;
 use crate::verification::Verifications;
 use crate::{
     Ballot, Divergence, Host, Message, Record, Registers, Sequence, Settings, StoredState, Timestamp,
@@ -50,6 +51,7 @@ pub struct Replica<H: Host> {
     pub(crate) pending: PendingTable,
     pub(crate) recent_commits: RecentCommits,
     pub(crate) promises: Promises,
+    pub(crate) sent_votes: [SentVotes; SEAT_COUNT],
     pub(crate) tallies: BTreeMap<(TransactionId, Ballot), Tally>,
     pub(crate) proposals: Proposals<H::UpdateToken>,
     pub(crate) held_ballots: HeldBallots,
@@ -95,6 +97,7 @@ impl<H: Host> Replica<H> {
             pending,
             recent_commits: RecentCommits::default(),
             promises: Promises::new(host.get_ballot_clock().get_floor()),
+            sent_votes: Default::default(),
             tallies: BTreeMap::new(),
             proposals: Proposals::default(),
             held_ballots: HeldBallots::default(),
@@ -185,6 +188,7 @@ impl<H: Host> Replica<H> {
                 replica.unsynced_messages.extract_if(.., |(position, _)| *position <= durable_position);
             for (_, unsynced) in synced.collect::<Vec<_>>() {
                 if replica.own_seat.is_some() && unsynced.epoch == replica.group.epoch {
+                    replica.record_sent_vote(&unsynced.nodes, &unsynced.message);
                     replica.send_message(&unsynced.nodes, unsynced.message);
                 }
             }
@@ -210,6 +214,7 @@ impl<H: Host> Replica<H> {
         }
         self.refresh_group();
         let result = action(self);
+        self.broadcast_overdue_votes();
         loop {
             if let Some(id) = self.woken_transactions.pop_first() {
                 self.advance_transaction(id);
@@ -228,6 +233,7 @@ impl<H: Host> Replica<H> {
     }
 
     fn dispatch_message(&mut self, seat: usize, message: Message) {
+        self.sent_votes[seat].silent_since = self.now;
         // A peer that is loading stays overdue.
         let is_answer = !matches!(message, Message::Loading);
         let unanswered_since = self.catch_up.peers[seat].unanswered_since.take_if(|_| is_answer);
@@ -294,6 +300,7 @@ impl<H: Host> Replica<H> {
         (self.group, self.own_seat) = (group, own_seat);
         self.held_ballots = HeldBallots::default();
         self.tallies.clear();
+        self.sent_votes = Default::default();
         self.endorsements.discard_epoch_state();
         for pending in self.pending.by_id.values_mut() {
             pending.open_accept = None;

@@ -15,7 +15,7 @@ use refquorum_types::RepositoryName;
 use crate::access::check_admin_route;
 use crate::api::merges::create_merge;
 use crate::api::{
-    archive, audit, cluster, commits, comparison, contents, divergences, events, files, log, openapi,
+    archive, audit, cluster, commits, comparison, contents, divergences, events, files, load, log, openapi,
     ref_lookups, refs, repositories, tokens, trees,
 };
 use crate::audit_log::{annotate_request, start_audit_record};
@@ -26,7 +26,9 @@ use crate::call::{
 };
 use crate::error::{Error, Result};
 use crate::idempotency::convert_refusal;
+use crate::proxy::OVERLOAD_HEADER;
 use crate::read_batch::ReadBatch;
+use crate::request_rates::estimate_cost;
 use crate::response::{Response, TEXT_TYPE, build_error_response, build_ok_response, disable_keep_alive};
 use crate::route::{
     API_PREFIX, Access, AdminRoute, AdminScope, BodyUse, PublicRoute, RepositoryRoute, Route, RouteClass,
@@ -76,7 +78,11 @@ pub(crate) async fn handle_request(
     annotate_request(&head, |entry| entry.set_result(&result));
     let mut response = result.unwrap_or_else(|error| {
         error.log_error(request_id.as_str());
-        build_error_response(&error, head.uri.path().starts_with(API_PREFIX))
+        let mut response = build_error_response(&error, head.uri.path().starts_with(API_PREFIX));
+        if matches!(origin, Origin::Peer { .. }) && error.classify_error().1 == "overloaded" {
+            response.headers_mut().insert(OVERLOAD_HEADER, HeaderValue::from(1));
+        }
+        response
     });
     if let (StatusCode::SERVICE_UNAVAILABLE, Origin::Client(_), Some(route)) =
         (response.status(), origin, known_route)
@@ -206,9 +212,8 @@ async fn serve_call(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryNa
     while attempt_index < MAX_ATTEMPT_COUNT {
         let result = match (route, &name) {
             (Route::Repository(_, route), Some(name)) => {
-                // A batch may have opened the repository before the change that failed the first attempt.
-                let is_batched = is_read && std::mem::take(&mut is_first_attempt);
-                serve_repository_route(call, name, route, is_batched).await
+                serve_repository_route(call, name, route, is_read, std::mem::take(&mut is_first_attempt))
+                    .await
             }
             (Route::Admin(route), _) => Box::pin(serve_admin_route(call, route)).await,
             _ => unreachable!("the other routes have returned"),
@@ -321,6 +326,7 @@ async fn serve_admin_route(call: &Call<'_>, route: AdminRoute<'_>) -> Result<Res
         AdminRoute::RemoveNode(name) => cluster::remove_node(call, name).await,
         AdminRoute::UpgradeCluster => cluster::upgrade_cluster(call).await,
         AdminRoute::RecoverGroups => cluster::recover_groups(call).await,
+        AdminRoute::DescribeLoad => Ok(load::describe_load(call)),
         AdminRoute::ListDivergences => divergences::list_divergences(call).await,
         AdminRoute::ResolveDivergence => divergences::resolve_divergence(call).await,
         AdminRoute::CreateDedication(name) => cluster::create_dedication(call, name).await,
@@ -334,9 +340,11 @@ async fn serve_repository_route(
     call: &Call<'_>,
     name: &RepositoryName,
     route: RepositoryRoute<'_>,
-    is_batched: bool,
+    is_read: bool,
+    is_first_attempt: bool,
 ) -> Result<Response> {
-    let batch = match is_batched {
+    // A batch may have opened the repository before the change that failed the first attempt.
+    let batch = match is_read && is_first_attempt {
         true => ReadBatch::open_shared(call, name).await,
         false => ReadBatch::open_alone(call, name).await,
     };
@@ -381,5 +389,10 @@ async fn serve_repository_route(
         RepositoryRoute::CreateCommit => Box::pin(commits::create_commit(call, repository)).await,
         RepositoryRoute::CreateMerge => Box::pin(create_merge(call, repository)).await,
     };
-    confirm_answer(repository, result).await
+    match confirm_answer(repository, result).await {
+        Err(Error::Cluster(ClusterError::Elsewhere(_)))
+            if is_first_attempt && call.hop_count == 0 && repository.is_lagging() => {}
+        result => return result,
+    }
+    Err(Box::pin(call.server.proxy_pacer.delay_request(repository, estimate_cost(is_read))).await.into())
 }

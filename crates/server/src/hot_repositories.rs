@@ -1,4 +1,4 @@
-//! Finds the repositories whose requests take a large share of this node. See `journal/isolation.md`.
+//! Finds the repositories and owners whose requests take a large share of this node. See `journal/isolation.md`.
 //!
 //! Reads and writes are rated separately, so that a repository's reads do not move its pushes.
 //! A request only reads one cache line, unless it is sampled.
@@ -14,27 +14,28 @@ use foldhash::HashMap;
 use foldhash::quality::RandomState;
 use parking_lot::Mutex;
 
-/// CPU times of a read, and of a write or a push advertisement with its work on all replicas.
-const READ_COST: Duration = Duration::from_micros(40);
-const WRITE_COST: Duration = Duration::from_micros(800);
+use crate::request_rates::{RepositoryLoad, RequestRates, estimate_cost};
+
 /// A request is sampled with a probability of its cost divided by this.
 const SAMPLE_COST: Duration = Duration::from_micros(1600);
 const WINDOW_LENGTH: Duration = Duration::from_millis(100);
 /// The share of the worker threads from which requests are hot, and the share below which that ends.
 const START_SHARE: f64 = 0.2;
 const STOP_SHARE: f64 = 0.1;
+/// An owner needs this multiple of both shares, in its repositories that are not hot by themselves.
+const OWNER_SHARE_FACTOR: f64 = 2.0;
 const MAX_HOT_COUNT: usize = 8;
 /// Requests stay hot, and repositories in contention, for this long after the last window that showed it.
 /// A stall of the node thus does not return a backlog to the ordinary executors.
 const HOLD_TIME: Duration = Duration::from_secs(1);
-/// A key is the hash of a name, followed by these two bits.
+/// A key is the hash of the name of a repository or an owner, followed by these two bits.
 const USED_BIT: u64 = 1;
 const READ_BIT: u64 = 2;
 
 pub(crate) struct HotRepositories {
     hasher: RandomState,
     worker_count: usize,
-    /// 0 is an unused entry.
+    /// 0 is an unused entry. Those come last.
     hot_keys: [AtomicU64; MAX_HOT_COUNT],
     /// The box keeps the samples out of the cache line of `hot_keys`.
     window: Box<Mutex<Window>>,
@@ -43,7 +44,9 @@ pub(crate) struct HotRepositories {
 
 struct Window {
     started_at: Instant,
-    sample_counts: HashMap<u64, u32>,
+    /// The repository name and the sample count of each key.
+    samples: HashMap<u64, (Box<str>, u32)>,
+    rates: RequestRates,
     /// The time until which each key is hot.
     hot_ends: BTreeMap<u64, Instant>,
     contention_end: Instant,
@@ -58,7 +61,8 @@ impl HotRepositories {
             hot_keys: Default::default(),
             window: Box::new(Mutex::new(Window {
                 started_at: Instant::now(),
-                sample_counts: HashMap::default(),
+                samples: HashMap::default(),
+                rates: RequestRates::new(Instant::now()),
                 hot_ends: BTreeMap::new(),
                 contention_end: Instant::now(),
             })),
@@ -75,37 +79,60 @@ impl HotRepositories {
     }
 
     pub fn is_hot(&self, name: &str, is_read: bool) -> bool {
-        self.contains_key(self.compute_key(name, is_read))
+        let contains_name = |name| self.contains_key(self.compute_key(name, is_read));
+        self.hot_keys[0].load(Relaxed) != 0 && (contains_name(name) || contains_name(get_owner(name)))
+    }
+
+    pub fn list_busiest(&self) -> Vec<RepositoryLoad> {
+        let (mut window, now) = (self.window.lock(), Instant::now());
+        self.close_expired_window(&mut window, now);
+        window.rates.list_busiest(|name| self.is_hot(name, true) || self.is_hot(name, false))
     }
 
     /// Counts an authorized request to the repository `name`, and returns whether it is hot.
     pub fn record_request(&self, name: &str, is_read: bool) -> bool {
-        let (key, cost) = (self.compute_key(name, is_read), if is_read { READ_COST } else { WRITE_COST });
-        if rand::random_ratio(cost.subsec_micros(), SAMPLE_COST.subsec_micros()) {
-            self.add_sample(key, Instant::now());
+        if rand::random_ratio(estimate_cost(is_read).subsec_micros(), SAMPLE_COST.subsec_micros()) {
+            self.add_sample(name, is_read, Instant::now());
         }
-        self.contains_key(key)
+        self.is_hot(name, is_read)
     }
 
-    fn add_sample(&self, key: u64, now: Instant) {
+    fn add_sample(&self, name: &str, is_read: bool, now: Instant) {
         // The holder of the lock may have been preempted, and a lost sample is harmless.
         let Some(mut window) = self.window.try_lock() else { return };
-        *window.sample_counts.entry(key).or_default() += 1;
+        window.samples.entry(self.compute_key(name, is_read)).or_insert_with(|| (name.into(), 0)).1 += 1;
+        self.close_expired_window(&mut window, now);
+    }
+
+    fn close_expired_window(&self, window: &mut Window, now: Instant) {
         let elapsed = now.saturating_duration_since(window.started_at);
         if elapsed < WINDOW_LENGTH {
             return;
         }
         window.started_at = now;
-        if window.sample_counts.keys().any(|other| other | READ_BIT != key | READ_BIT) {
+        if has_different_items(window.samples.keys().map(|key| key | READ_BIT)) {
             window.contention_end = now + HOLD_TIME;
         }
         let sample_share = SAMPLE_COST.div_duration_f64(elapsed) / self.worker_count as f64;
-        let Window { sample_counts, hot_ends, contention_end, .. } = &mut *window;
-        for (key, count) in sample_counts.drain() {
+        let Window { samples, rates, hot_ends, contention_end, .. } = window;
+        let mut mark_if_hot = |key, share| {
             let min_share = if hot_ends.contains_key(&key) { STOP_SHARE } else { START_SHARE };
-            if f64::from(count) * sample_share >= min_share {
-                hot_ends.insert(key, now + HOLD_TIME);
+            hot_ends.extend((share >= min_share).then_some((key, now + HOLD_TIME)));
+            share >= min_share
+        };
+        // The repositories of a sole owner stay isolated from its hot ones.
+        let has_several_owners = has_different_items(samples.values().map(|(name, _)| get_owner(name)));
+        let mut owner_shares = HashMap::<u64, f64>::default();
+        rates.advance_time(now);
+        for (key, (name, count)) in samples.drain() {
+            let (share, is_read) = (f64::from(count) * sample_share, key & READ_BIT != 0);
+            if !mark_if_hot(key, share) && has_several_owners {
+                *owner_shares.entry(self.compute_key(get_owner(&name), is_read)).or_default() += share;
             }
+            rates.add_requests(name, is_read, SAMPLE_COST * count);
+        }
+        for (key, share) in owner_shares {
+            mark_if_hot(key, share / OWNER_SHARE_FACTOR);
         }
         hot_ends.retain(|_, end| now < *end);
         let has_hot_writes = hot_ends.keys().any(|key| key & READ_BIT == 0);
@@ -113,6 +140,14 @@ impl HotRepositories {
         let mut keys = hot_ends.keys().copied();
         self.hot_keys.iter().for_each(|hot_key| hot_key.store(keys.next().unwrap_or(0), Relaxed));
     }
+}
+
+fn get_owner(repository_name: &str) -> &str {
+    repository_name.split_once('/').map_or(repository_name, |(owner, _)| owner)
+}
+
+fn has_different_items<T: PartialEq>(mut items: impl Iterator<Item = T>) -> bool {
+    items.next().is_some_and(|first| items.any(|item| item != first))
 }
 
 #[cfg(test)]
@@ -123,18 +158,34 @@ mod tests {
     fn rates_each_repository_and_kind_of_request_by_its_own_share() {
         let repositories = HotRepositories::new(8, Arc::default());
         let mut now = repositories.window.lock().started_at;
-        let [busy_key, light_key] = ["a/busy", "a/light"].map(|name| repositories.compute_key(name, true));
         // Each step has a number of windows and the samples in each. Eight workers fit 500 samples in a window.
         let steps =
             [(1, 99, false), (1, 101, true), (20, 51, true), (9, 0, true), (1, 49, false), (1, 99, false)];
         for (window_count, sample_count, expected) in steps {
             for _ in 0..window_count {
-                (0..sample_count).for_each(|_| repositories.add_sample(busy_key, now));
+                (0..sample_count).for_each(|_| repositories.add_sample("a/busy", true, now));
                 now += WINDOW_LENGTH;
-                repositories.add_sample(light_key, now);
+                repositories.add_sample("a/light", true, now);
             }
             assert_eq!(repositories.is_hot("a/busy", true), expected, "sample_count={sample_count}");
             assert!(!repositories.is_hot("a/busy", false) && !repositories.is_hot("a/light", true));
+        }
+    }
+
+    #[test]
+    fn rates_an_owner_by_its_repositories_that_are_not_hot() {
+        // Each case spreads 300 samples over a number of repositories, beside one sample of another repository.
+        for (repository_count, other_name, expected) in
+            [(100, "b/light", true), (1, "b/light", false), (100, "a/light", false)]
+        {
+            let repositories = HotRepositories::new(8, Arc::default());
+            let now = repositories.window.lock().started_at;
+            (0..300).for_each(|index| {
+                repositories.add_sample(&format!("a/{}", index % repository_count), true, now)
+            });
+            repositories.add_sample(other_name, true, now + WINDOW_LENGTH);
+            assert_eq!(repositories.is_hot("a/idle", true), expected, "{repository_count}, {other_name}");
+            assert!(!repositories.is_hot("a/idle", false) && !repositories.is_hot("b/light", true));
         }
     }
 
@@ -146,9 +197,9 @@ mod tests {
         let steps = [(true, "a/busy", false), (true, "a/light", false), (false, "a/light", true)];
         let later_steps = (1..=10).map(|window_count| (false, "a/busy", window_count < 10));
         for (index, (is_read, name, expected)) in steps.into_iter().chain(later_steps).enumerate() {
-            (0..100).for_each(|_| repositories.add_sample(repositories.compute_key("a/busy", is_read), now));
+            (0..100).for_each(|_| repositories.add_sample("a/busy", is_read, now));
             now += WINDOW_LENGTH;
-            repositories.add_sample(repositories.compute_key(name, true), now);
+            repositories.add_sample(name, true, now);
             assert_eq!(repositories.has_contention.load(Relaxed), expected, "index={index}");
         }
     }

@@ -17,6 +17,7 @@ use crate::hot_repositories::HotRepositories;
 use crate::listener::{accept_connections, bind_listener};
 use crate::metrics::Metrics;
 use crate::peer_requests::PeerRequestHandler;
+use crate::proxy_pacing::ProxyPacer;
 use crate::state::{Server, Shutdown};
 use crate::tls::load_acceptor;
 use crate::token::TokenAuthority;
@@ -79,6 +80,7 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         budgets: Budgets::new(&cluster.context.config, cluster.context.memory_budget.clone()),
         blocking_tasks: BlockingTasks::new(cluster.clone()),
         clone_queues: CloneQueues::new(cluster.context.config.worker_threads),
+        proxy_pacer: ProxyPacer::new(cluster.context.config.worker_threads),
         hot_repositories: HotRepositories::new(
             cluster.context.config.worker_threads,
             cluster.repositories.has_contention.clone(),

@@ -19,6 +19,10 @@ use crate::idempotency::IDEMPOTENCY_KEY_HEADER;
 pub(crate) const CONFIRM_EXPIRY_HEADER: HeaderName = HeaderName::from_static("refquorum-confirm-expiry");
 /// Marks the refusal of a node that is shutting down, which another replica would not repeat.
 pub(crate) const SHUTDOWN_HEADER: HeaderName = HeaderName::from_static("refquorum-shutdown");
+/// Marks a refusal for the load of one node.
+pub(crate) const OVERLOAD_HEADER: HeaderName = HeaderName::from_static("refquorum-overload");
+/// Bounds the load that retries add when every replica is overloaded.
+const MAX_OVERLOAD_RETRY_COUNT: usize = 2;
 /// Hot repositories leave the rest of the node's limit on proxied requests to the others.
 static HOT_LIMIT: ProxyLimit = ProxyLimit::new(3584, "requests to hot repositories");
 
@@ -27,13 +31,15 @@ static HOT_LIMIT: ProxyLimit = ProxyLimit::new(3584, "requests to hot repositori
 pub(crate) struct ProxiedResponse;
 
 /// Tries `nodes` in order. A write goes to the next node only if it has no effect through the previous one.
+/// A read also does after a refusal for overload, unless it is hot, and thus the likely cause.
 pub(crate) async fn forward_call(
     call: &Call<'_>,
     nodes: &[NodeId],
     is_write: bool,
     mut create_request: impl FnMut() -> Result<Request<Body>>,
 ) -> Result<Forwarded> {
-    let _permit = get_executor_kind().is_hot.then(|| HOT_LIMIT.take_permit()).transpose()?;
+    let hot_permit = get_executor_kind().is_hot.then(|| HOT_LIMIT.take_permit()).transpose()?;
+    let retry_count = if is_write || hot_permit.is_some() { 0 } else { MAX_OVERLOAD_RETRY_COUNT };
     let mut last_error = ClusterError::Elsewhere(Vec::new());
     for index in 0..nodes.len() {
         let mut request = create_request()?;
@@ -71,6 +77,10 @@ pub(crate) async fn forward_call(
                 ClusterError::Overloaded("the replica is shutting down".into())
             }
             Ok(Forwarded::Response(mut response)) => {
+                let is_overloaded = response.headers_mut().remove(OVERLOAD_HEADER).is_some();
+                if is_overloaded && index < retry_count.min(nodes.len() - 1) {
+                    continue;
+                }
                 for name in [CONNECTION, TRANSFER_ENCODING, DATE] {
                     response.headers_mut().remove(name);
                 }

@@ -14,6 +14,7 @@ use crate::clone_queue::CloneQueues;
 use crate::connection::{ConnectionTable, Executors};
 use crate::hot_repositories::HotRepositories;
 use crate::metrics::Metrics;
+use crate::proxy_pacing::ProxyPacer;
 use crate::tls::TlsAcceptor;
 use crate::token::TokenAuthority;
 
@@ -24,6 +25,7 @@ pub(crate) struct Server {
     pub connections: Arc<ConnectionTable>,
     pub executors: Executors,
     pub hot_repositories: HotRepositories,
+    pub proxy_pacer: ProxyPacer,
     pub budgets: Budgets,
     pub blocking_tasks: BlockingTasks,
     pub clone_queues: CloneQueues,

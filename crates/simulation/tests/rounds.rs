@@ -603,3 +603,22 @@ fn awaits_the_outcome_of_an_update_beside_a_large_transaction_of_other_names() {
         measure_operation(simulation, push, COMMITTED);
     }
 }
+
+#[test]
+fn answers_reads_without_the_commit_of_a_paused_coordinator() {
+    let simulation = &mut start_cluster(0, 0);
+    measure_read(simulation, 1, "refs/a/c");
+    let push = simulation.start_push(0, &["refs/a/c"]);
+    simulation.advance_time(NEAR_ROUND_TRIP).unwrap();
+    simulation.pause_node(0);
+    let start_read = |_| {
+        simulation.advance_time(NEAR_ROUND_TRIP).unwrap();
+        simulation.start_read(1, Selector::Name(RefName::from_trusted("refs/a/c")), true)
+    };
+    for read in (0..10).map(start_read).collect::<Vec<_>>() {
+        let latency = measure_operation(simulation, read, Some(Outcome::Read(Ok(()))));
+        assert!(latency < 8 * NEAR_ROUND_TRIP, "latency={latency:?}");
+    }
+    simulation.resume_node(0);
+    measure_operation(simulation, push, COMMITTED);
+}

@@ -21,10 +21,12 @@ use crate::worker::{Worker, run_on_worker};
 
 const MAX_RECOVERY_DURATION: Duration = Duration::from_secs(600);
 const PROBE_INTERVAL: Duration = Duration::from_millis(25);
+const SLOW_RUN_TIME: Duration = Duration::from_millis(10);
+const SLOW_PAUSE_TIME: Duration = Duration::from_millis(90);
 
 #[derive(clap::Args, Debug)]
 pub struct FaultOptions {
-    /// A fault such as pause:far-1@10s+30s. KIND is pause, kill, partition or erase; NODES is a
+    /// A fault such as pause:far-1@10s+30s. KIND is pause, slow, kill, partition or erase; NODES is a
     /// comma-separated list of nodes and sites. Repeat the option for more faults
     #[arg(long = "fault", value_name = "KIND:NODES@START+LENGTH")]
     faults: Vec<Fault>,
@@ -42,6 +44,8 @@ pub struct FaultOptions {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 enum FaultKind {
     Pause,
+    /// Let the node run for 10 ms of every 100 ms
+    Slow,
     Kill,
     Partition,
     /// Kill the node, and start it again with an empty data directory
@@ -71,7 +75,7 @@ impl FromStr for Fault {
             split_fields().context("expected a form such as pause:far-1@10s+30s")?;
         Ok(Self {
             kind: FaultKind::from_str(kind, true)
-                .map_err(|_| anyhow!("{kind:?} is not pause, kill, partition or erase"))?,
+                .map_err(|_| anyhow!("{kind:?} is not pause, slow, kill, partition or erase"))?,
             subjects: subjects.split(',').map(str::to_owned).collect(),
             start: humantime::parse_duration(start)?,
             length: humantime::parse_duration(length)?,
@@ -171,21 +175,33 @@ fn run_fault(workload: &Workload<'_>, fault: &Fault, node_indexes: &[usize]) -> 
         let directory = cluster.read_description()?.get_node(name)?.data_directory.clone();
         std::fs::remove_dir_all(&directory).with_context(|| format!("cannot erase {}", directory.display()))
     };
+    let pause_nodes = || names.iter().try_for_each(|name| cluster.pause_node(name));
+    let resume_nodes = || names.iter().try_for_each(|name| cluster.resume_node(name));
+    let wait_for_end = |()| {
+        let end = Instant::now() + fault.length;
+        while fault.kind == FaultKind::Slow && Instant::now() + SLOW_PAUSE_TIME < end {
+            run.wait_until(Instant::now() + SLOW_PAUSE_TIME)?;
+            resume_nodes()?;
+            std::thread::sleep(SLOW_RUN_TIME);
+            pause_nodes()?;
+        }
+        run.wait_until(end)
+    };
 
     set_flags(true);
     run.begin_phase(PhaseKind::Disturbed, &label);
     let result = match fault.kind {
-        FaultKind::Pause => names.iter().try_for_each(|name| cluster.pause_node(name)),
+        FaultKind::Pause | FaultKind::Slow => pause_nodes(),
         FaultKind::Kill => names.iter().try_for_each(|name| cluster.kill_node(name)),
         FaultKind::Partition => cluster.partition_nodes(&names),
         FaultKind::Erase => names.iter().try_for_each(erase_node),
     };
-    let result = result.and_then(|()| run.wait_until(Instant::now() + fault.length));
+    let result = result.and_then(wait_for_end);
     run.begin_phase(PhaseKind::Disturbed, &format!("recovery from {label}"));
     let end = Instant::now();
     // The fault is reverted after an error or an interrupt too.
     result.and(match fault.kind {
-        FaultKind::Pause => names.iter().try_for_each(|name| cluster.resume_node(name)),
+        FaultKind::Pause | FaultKind::Slow => resume_nodes(),
         FaultKind::Kill | FaultKind::Erase => names.iter().try_for_each(|name| cluster.start_node(name)),
         FaultKind::Partition => cluster.heal_partition(),
     })?;

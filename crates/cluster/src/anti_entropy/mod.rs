@@ -35,6 +35,11 @@ const CONCURRENT_REPOSITORY_COUNT: usize = 64;
 const REPOSITORY_TIMEOUT: Duration = Duration::from_secs(10);
 /// While seats are being copied, the skipped changes are read again at this interval.
 const REWIND_INTERVAL: Duration = Duration::from_mins(1);
+/// A cursor is logged once it has passed this weight of changes, which bounds the comparisons that a restart repeats.
+/// Logging it after every poll would make each push cause syncs on all nodes that share a group with its replicas.
+const MAX_UNLOGGED_WEIGHT: usize = 4096;
+/// The weight of a page, in addition to 1 for each of its digests.
+const PAGE_WEIGHT: usize = 16;
 const ANTI_ENTROPY_JOB: JobSpec = JobSpec::new("anti_entropy");
 
 pub(crate) struct AntiEntropy {
@@ -85,6 +90,8 @@ struct PollState {
     /// The cursor before the first change that was skipped because its seat was being copied, and the time
     /// of that. The copy may predate the change, so the poll returns there.
     skipped: Option<(ChangeCursor, Instant)>,
+    /// The weight of the pages between the logged cursor and `cursor`.
+    unlogged_weight: usize,
 }
 
 /// Lists the changed repositories in which the caller has a seat, as of `map_version` or later.
@@ -179,7 +186,7 @@ impl AntiEntropy {
             && (membership.count_joining_seats() + membership.count_missing_repositories() == 0
                 || time.elapsed() >= REWIND_INTERVAL)
         {
-            state = Some(PollState { cursor, skipped: None });
+            state = state.map(|state| PollState { cursor, skipped: None, ..state });
         }
         let announced_position = self.positions.lock().get(&peer).copied();
         if announced_position
@@ -199,11 +206,12 @@ impl AntiEntropy {
         state: Option<PollState>,
     ) -> RpcResult<PollState> {
         let key = [CURSOR_KEY_PREFIX, &peer.0.to_be_bytes()].concat();
-        let PollState { mut cursor, mut skipped } = match state {
+        let PollState { mut cursor, mut skipped, mut unlogged_weight } = match state {
             Some(state) => state,
             None => PollState {
                 cursor: read_metadata(&self.context.storage, &key)?.unwrap_or_default(),
                 skipped: None,
+                unlogged_weight: 0,
             },
         };
         loop {
@@ -227,12 +235,16 @@ impl AntiEntropy {
                     merges.buffer_unordered(CONCURRENT_REPOSITORY_COUNT).collect().await;
                 results.into_iter().collect::<RpcResult<()>>()?;
             }
-            // Each record makes the peers poll again, so an idle cluster would never stop if every poll were logged.
-            if page.has_changes && skipped.is_none() {
+            // Each record makes the peers poll again, so an idle cluster would never stop if every poll counted.
+            if page.has_changes {
+                unlogged_weight += PAGE_WEIGHT + change_count;
+            }
+            if unlogged_weight >= MAX_UNLOGGED_WEIGHT && skipped.is_none() {
+                unlogged_weight = 0;
                 self.context.storage.put_metadata(&key, Some(&encode_value(&cursor)));
             }
             if page.is_last {
-                return Ok(PollState { cursor, skipped });
+                return Ok(PollState { cursor, skipped, unlogged_weight });
             }
         }
     }
@@ -285,4 +297,35 @@ impl AntiEntropy {
 
 pub(crate) fn start_jobs(anti_entropy: &Arc<AntiEntropy>) {
     anti_entropy.context.spawn_job(ANTI_ENTROPY_JOB, anti_entropy, AntiEntropy::poll_peers);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_node::TestNode;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn logs_a_cursor_only_after_many_changes() {
+        let nodes = TestNode::start_cluster().await;
+        TestNode::create_repository(&nodes[..1]).await;
+        let (source, anti_entropy) = (
+            &nodes[0].cluster.context,
+            Arc::new(AntiEntropy::new(nodes[1].cluster.repositories.replicas.clone())),
+        );
+        source.storage.wait_until_indexed(source.storage.get_last_position()).await;
+        let storage = &anti_entropy.context.storage;
+        let key = [CURSOR_KEY_PREFIX, &source.node_id.0.to_be_bytes()].concat();
+        for (unlogged_weight, expected) in [(0, false), (MAX_UNLOGGED_WEIGHT - 1, true)] {
+            let state = PollState { cursor: ChangeCursor::default(), skipped: None, unlogged_weight };
+            // A loaded machine can make the peer unresponsive for a moment.
+            let merge_changes = async {
+                while anti_entropy.merge_peer_changes(source.node_id, Some(state)).await.is_err() {
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                }
+            };
+            tokio::time::timeout(Duration::from_mins(1), merge_changes).await.unwrap();
+            storage.wait_until_indexed(storage.get_last_position()).await;
+            assert_eq!(storage.get_metadata(&key).unwrap().is_some(), expected);
+        }
+    }
 }

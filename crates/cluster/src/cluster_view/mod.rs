@@ -2,6 +2,7 @@
 //! The module `membership` changes it.
 
 pub(crate) mod marks;
+pub(crate) mod peer_load;
 pub(crate) mod peers;
 pub(crate) mod reachability;
 pub(crate) mod relays;

@@ -18,6 +18,8 @@ const PROBE_DELAY: Duration = Duration::from_millis(50);
 const CONNECTION_DELAY: Duration = Duration::from_secs(2);
 /// Every refusal names the awaited nodes, and finding them visits every group.
 const AWAITED_NODES_LIFETIME: Duration = Duration::from_millis(200);
+/// Below this delay the order of proxy targets is constant, so a push reaches the replica that prepared its ballot.
+const TOLERATED_QUEUEING_DELAY: Duration = Duration::from_millis(4);
 
 impl NodeContext {
     /// Returns the names of the unreachable nodes without which a group cannot regain its majority.
@@ -96,6 +98,16 @@ impl NodeContext {
     /// Those of this node's site come in an order that depends on the group and on this node. Their round trips differ
     /// only by noise, which would otherwise send all proxied requests to the same nodes.
     pub(crate) fn list_responsive_replicas(&self, group: GroupId) -> Vec<NodeId> {
+        self.rank_replicas(group, |_| Duration::ZERO)
+    }
+
+    /// Like [`Self::list_responsive_replicas`], but a replica's queueing delay counts as distance.
+    pub(crate) fn list_proxy_targets(&self, group: GroupId) -> Vec<NodeId> {
+        let now = Instant::now();
+        self.rank_replicas(group, |node| self.peer_loads.estimate_latency(node, now))
+    }
+
+    fn rank_replicas(&self, group: GroupId, estimate_latency: impl Fn(NodeId) -> Duration) -> Vec<NodeId> {
         let membership = &self.membership;
         let view = membership.view.load();
         let seats = view.get_group(group).map(|group| group.seats);
@@ -105,11 +117,17 @@ impl NodeContext {
             peers.filter(|node| membership.peers.test_report(*node, |report| report.is_voting(group)));
         let mut voters: Vec<_> =
             voters.filter_map(|node| Some((self.transport.get_round_trip(node)?, node))).collect();
-        voters.sort_unstable_by_key(|&(round_trip, node)| {
+        voters.sort_unstable();
+        let quorum_round_trip = voters.get(QUORUM_SIZE - 1).or(voters.last()).map(|voter| voter.0);
+        let tolerance = TOLERATED_QUEUEING_DELAY
+            + quorum_round_trip.unwrap_or_default()
+            + 4 * self.transport.get_write_delay();
+        voters.sort_by_cached_key(|&(round_trip, node)| {
             let member = view.state.map.as_ref().and_then(|map| map.get_node(node));
             let is_local = member.is_some_and(|member| member.site == self.config.site);
             let hash = FixedState::default().hash_one((group, self.node_id, node));
-            (Some(node) == leaving_node, if is_local { Duration::ZERO } else { round_trip }, hash)
+            let delay = estimate_latency(node).saturating_sub(round_trip + tolerance);
+            (Some(node) == leaving_node, if is_local { delay } else { delay + round_trip }, hash)
         });
         let mut nodes: Vec<_> = voters.into_iter().map(|(_, node)| node).collect();
         self.peer_connectivity.sort_nodes(&mut nodes, view.get_group(group));

@@ -99,6 +99,7 @@ pub(super) struct ReplicaView {
     pub divergence: Option<Divergence>,
     pub ahead_peers: Vec<NodeId>,
     pub is_far_behind: bool,
+    pub is_lagging: bool,
 }
 
 impl ReplicaView {
@@ -110,6 +111,7 @@ impl ReplicaView {
             divergence: replica.get_divergence().cloned(),
             ahead_peers: replica.list_ahead_peers(),
             is_far_behind: replica.is_far_behind(),
+            is_lagging: replica.is_lagging(),
         }
     }
 }
@@ -388,6 +390,7 @@ impl ReplicaHost {
                 replica.get_digest(),
                 replica.list_ahead_peers(),
                 replica.is_far_behind(),
+                replica.is_lagging(),
                 replica.get_divergence().cloned(),
             )
         };

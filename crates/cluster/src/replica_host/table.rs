@@ -86,6 +86,11 @@ impl ReplicaHandle {
         self.view.read().ahead_peers.clone()
     }
 
+    /// See [`Replica::is_lagging`].
+    pub fn is_lagging(&self) -> bool {
+        self.view.read().is_lagging
+    }
+
     /// See [`Replica::is_far_behind`].
     pub fn is_far_behind(&self) -> bool {
         self.view.read().is_far_behind

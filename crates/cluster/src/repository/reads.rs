@@ -114,10 +114,15 @@ impl Repository {
         Ok(())
     }
 
-    /// Returns the responsive replicas, nearest first, except that those known to be ahead precede the others.
-    pub(super) fn list_proxy_targets(&self) -> Vec<NodeId> {
+    /// Returns whether this replica is so far behind a peer that it proxies requests.
+    pub fn is_lagging(&self) -> bool {
+        self.handle.is_lagging()
+    }
+
+    /// Returns the responsive replicas, fastest first, except that those known to be ahead precede the others.
+    pub fn list_proxy_targets(&self) -> Vec<NodeId> {
         let ahead_peers = self.handle.list_ahead_peers();
-        let mut nodes = self.repositories.context.list_responsive_replicas(self.handle.id.group);
+        let mut nodes = self.repositories.context.list_proxy_targets(self.handle.id.group);
         nodes.sort_by_key(|node| !ahead_peers.contains(node));
         nodes
     }

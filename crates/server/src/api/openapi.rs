@@ -60,6 +60,7 @@ use crate::route::Route;
         cluster::remove_node,
         cluster::recover_groups,
         cluster::upgrade_cluster,
+        super::load::describe_load,
         divergences::list_divergences,
         divergences::resolve_divergence,
         cluster::create_dedication,

@@ -166,6 +166,7 @@ impl<'a> AdminRoute<'a> {
             Self::RemoveNode(_) => (System, Write, Empty, &[]),
             Self::RecoverGroups => (SystemRepair, Write, Buffered, &[]),
             Self::UpgradeCluster => (System, Write, Empty, &[]),
+            Self::DescribeLoad => (System, Query, Empty, &[]),
             Self::ListDivergences => (DivergedSystem, Query, Empty, &[]),
             Self::ResolveDivergence => (SystemRepair, Write, Buffered, &[]),
             Self::CreateDedication(_) => (System, Write, Buffered, &[]),

@@ -105,7 +105,7 @@ pub(crate) fn allows_fsck_errors(registers: &refquorum_replication::Registers) -
 
 impl Repositories {
     pub(crate) fn build_elsewhere_error(&self, group: GroupId) -> Error {
-        Error::Elsewhere(self.context.list_responsive_replicas(group))
+        Error::Elsewhere(self.context.list_proxy_targets(group))
     }
 
     /// Opens the local replica of a repository for a request that has passed `hop_count` other nodes.
