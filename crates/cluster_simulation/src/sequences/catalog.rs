@@ -5,13 +5,13 @@ use super::*;
 #[test]
 fn lagging_replica_passes_catalog_requests_to_a_current_one() {
     run_sequence(&[], 1, async |simulation| {
-        let (name, lagging_id) = ("simulation/renamed", NodeId::from_name("far-1"));
+        let name = "simulation/renamed";
         simulation.create_repository("east-1", "simulation/created").await?;
         simulation.get_machine("far-1").kill_process();
         simulation.push_commit("east-1", "simulation/created", true).await?;
         let rename = Request::RenameRepository { new_name: name.into() };
         simulation.send_request("east-1", "simulation/created", rename).await?;
-        simulation.network.blocked_requests.lock().push((lagging_id, "/pack"));
+        simulation.block_object_transfers("far-1");
         simulation.start_nodes(&["far-1"]);
         sleep(REACTION_TIME).await;
         let confirm_proxied_request = run_command(simulation.get_machine("far-1"), async move |cluster| {

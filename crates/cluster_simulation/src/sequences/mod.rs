@@ -102,6 +102,12 @@ impl Simulation {
         names.iter().for_each(|name| action(self.get_machine(name)));
     }
 
+    /// Blocks every request that transfers the objects of an update from or to the node. Messages still carry small packs.
+    fn block_object_transfers(&self, name: &str) {
+        let paths = ["/pack", "/pack-files", "/pack-stream", "/pushed-pack"];
+        self.network.blocked_requests.lock().extend(paths.map(|path| (NodeId::from_name(name), path)));
+    }
+
     fn start_nodes(&self, names: &[&str]) {
         names.iter().for_each(|name| self.get_machine(name).start_process(false));
     }

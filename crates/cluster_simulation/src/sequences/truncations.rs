@@ -150,8 +150,7 @@ fn failed_vote_keeps_no_value_beyond_a_truncation_with_a_retention() {
         let replace_value = async {
             sleep(BARRIER_TIME).await;
             // west-2 completes its barriers, but cannot merge the new values.
-            let requests = ["/pack", "/pushed-pack"].map(|path| (NodeId::from_name("west-2"), path));
-            simulation.network.blocked_requests.lock().extend(requests);
+            simulation.block_object_transfers("west-2");
             simulation.set_loss_filter(|sender, receiver, message| {
                 [sender, receiver].contains(&"west-2")
                     && !matches!(message, Message::Barrier(_) | Message::BarrierReply(_))
