@@ -1,5 +1,6 @@
-//! Long polls and administrative requests that a node passes to another.
+//! Long polls, refused requests and administrative requests that a node passes to another.
 
+use std::io::Write;
 use std::time::{Duration, Instant};
 
 use refquorum_dev::Partition;
@@ -152,4 +153,64 @@ fn relays_a_creation_to_a_group_that_the_node_does_not_reach() {
             });
         }
     }
+}
+
+#[test]
+fn retries_a_read_but_no_write_that_an_overloaded_replica_refuses() {
+    // This exceeds the size of a small task, so the unfinished requests leave no memory for it.
+    let padding = " ".repeat(3 << 20);
+    let cluster = TestCluster::start_private(&[
+        "--sites=east=2,west=2,far=2",
+        "--set=group_count=1",
+        "--set=limits.memory_budget=512MiB",
+        "--set=limits.slow_client_timeout=10m",
+    ]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let oid = local.commit_file("file", "1");
+    local.run_git(&["push", &remote.get_url(WEST_1), "main"]);
+    let replicas = remote.send_get(WEST_1, "").expect_json(200)["replicas"].clone();
+    let has_seat = |name: &str| replicas.as_array().unwrap().contains(&json!(name));
+    // The first target of the node without a seat is the other node of its site.
+    let pairs = [[EAST_1, EAST_2], [WEST_1, WEST_2], [FAR_1, "far-2"]].into_iter();
+    let [proxy, replica] = pairs
+        .flat_map(|[first, second]| [[first, second], [second, first]])
+        .find(|pair| !has_seat(pair[0]))
+        .unwrap();
+    let send_padded = |node_name: &str, suffix: &str, body: Value| {
+        exchange_request(
+            &cluster.connect_socket(node_name),
+            &remote,
+            "POST",
+            suffix,
+            &format!("{body}{padding}"),
+        )
+    };
+    let mut sockets = Vec::new();
+    let mut start_unfinished_requests = || {
+        for _ in 0..24 {
+            let headers = format!("Content-Length: {}", padding.len() + 1);
+            let mut socket = remote.send_raw_request(replica, "POST", "git-upload-pack", &headers);
+            // The replica closes the connection of a request that it refuses.
+            sockets.extend(socket.write_all(padding.as_bytes()).is_ok().then_some(socket));
+        }
+    };
+    let mut write_count = 0;
+    wait_until("a proxied write is refused", || {
+        start_unfinished_requests();
+        write_count += 1;
+        let update = json!({"name": format!("refs/heads/{write_count}"), "old_oid": null, "new_oid": oid});
+        let response = send_padded(proxy, "/ref-transactions", json!({"updates": [update]}));
+        assert!(!response.contains("refquorum-overload"), "{response}");
+        response.starts_with("HTTP/1.1 503") && response.contains("memory_budget=")
+    });
+    assert_eq!(remote.read_ref(proxy, &format!("refs/heads/{write_count}")), None);
+
+    let look_up_main = |node_name| send_padded(node_name, "/ref-lookups", json!({"names": [MAIN]}));
+    wait_until("the replica refuses a read that succeeds through the proxy", || {
+        let is_refused = look_up_main(replica).contains("memory_budget=");
+        if !is_refused {
+            start_unfinished_requests();
+        }
+        is_refused && look_up_main(proxy).contains(&oid)
+    });
 }
