@@ -20,14 +20,41 @@ reproduced in the simulation: reads of a ref, and for `main` all advertisements,
 
 ## Figures
 
-Near push p99 in ms, from **one run each on a shared 32-core machine**, without LTO, with three workers per node and 15,000 reads/s.
-A recovery has only 30 to 70 pushes, and the backlog outlasts it, so the time between the faults is the better measure.
+559d3663 against d5d13201, alternately, three runs each, on an otherwise idle 32-core AMD EPYC with five nodes, HTTP and the standard load:
 
-| build | between the faults | two recoveries from a pause of 3 s | slow east-2 |
-| --- | --- | --- | --- |
-| 6e78c259 | 54.8 | 14.6, 14.4 | 79.9 |
-| Pacing and ranking | 24.1 | 12.0, 13.1 | 7.0 |
-| And the vote broadcast | 15.0 | 10.5, 10.8 | 8.9 |
+```sh
+refquorum bench --dir DIR --duration 30s --fault-gap 2s --fault pause:east-1@3s+4s --fault pause:far-1@9s+4s --fault kill:west-1@15s+4s --fault slow:east-2@23s+4s
+```
 
-Pacing delayed the resumed node's first answer from 0.12 s to 0.16 and 0.25 s. These runs do not separate the gains from noise.
-The retry of refused reads, hot owners and the cursor's syncs have no measurement.
+Near p99 in ms, through the other nodes. No run had a miss there, or a wrong answer. The third run after the change had 6 s of steal time, and the others 1 to 3 s.
+
+| phase | push before | push after | ref read before | ref read after |
+| --- | --- | --- | --- | --- |
+| Between the faults | 32.5, 14.1, 11.5 | 8.6, 11.1, 13.9 | 17.9, 6.9, 8.7 | 5.1, 5.6, 9.0 |
+| east-1 paused | 11.3, 7.7, 48.4 | 8.0, 7.7, 9.0 | 4.5, 4.0, 5.5 | 4.2, 4.0, 4.4 |
+| Its recovery | 76.3, 53.0, 30.9 | 15.4, 14.3, 18.0 | 67.6, 23.0, 30.5 | 7.9, 7.6, 8.8 |
+| far-1 paused | 9.3, 7.5, 6.9 | 7.3, 6.8, 8.5 | 5.2, 4.0, 3.7 | 3.8, 3.7, 4.2 |
+| Its recovery | 25.2, 9.6, 9.3 | 10.1, 11.1, 12.7 | 10.1, 37.4, 39.4 | 4.5, 5.3, 5.6 |
+| west-1 killed | 8.6, 7.9, 7.7 | 7.4, 7.1, 9.3 | 4.7, 4.2, 4.0 | 3.9, 3.9, 4.7 |
+| Its recovery | 19.2, 12.0, 15.3 | 11.4, 14.0, 13.0 | 27.5, 7.3, 19.8 | 4.7, 4.7, 7.4 |
+| east-2 slow | 49.2, 64.8, 65.5 | 10.6, 10.7, 12.7 | 70.1, 67.1, 75.8 | 6.4, 6.5, 7.1 |
+
+The target is 1.3 times the healthy p99. Against the time between the faults of the same run, pushes meet it during every fault, with at most 1.23.
+East-1's recovery of 0.2 s has 1.79, 1.29 and 1.29, and west-1's 1.32, 1.27 and 0.94. That baseline includes the end of each backlog, so it is too high:
+against the 7 to 9 ms of the phases with a stopped node, the slow node has about 1.4 and the recoveries up to 1.9. **The target is not met there.**
+A recovery has about 100 pushes, so its p99 is nearly its maximum.
+
+By their mechanisms, the recoveries show the pacing, and the slow phase the vote broadcast. The two were not measured separately.
+Pacing costs the resumed node: its first answer came after 0.16 to 0.33 s instead of 0.10 to 0.30 s, and the far read p99 between the faults, which includes
+far-1's backlog, rose from 70, 125 and 143 to 141, 177 and 202 ms. The limit of 500 ms on the delay was added after these runs.
+
+The cursor alone, on ten nodes with one push per second: 396 log syncs in 15 s instead of 1,564, in one run each. A restart or a failed poll
+now repeats up to 4,096 comparisons of digests per peer. The retry of refused reads has a test, but no measurement.
+
+## Wrong guesses
+
+- The first pacer had no maximum delay, and kept the reservations of the requests that the node answered itself. A backlog of 100,000 reads
+  then delayed the next lagging replica's requests by 2 s, although none of them had been sent.
+- `failed_vote_keeps_no_value_beyond_a_truncation_with_a_retention` failed with these changes, which suggested a defect in the vote broadcast. The sequence blocked two of the
+  routes that transfer objects, but not `/pack-stream`, and the changes had shifted the random choice of which pushes are streamed. The replica then caught up, and correctly rejected
+  a stale push. With that route blocked too, it passes 96 seeds.

@@ -10,14 +10,6 @@ at their sources, resumes a rebuild by pack, and adds cells, `cluster form-cells
 In the planner, 100 nodes in sites of 40, 40 and 20 have 2.87% fatal triples and at most 19 peers. Forming cells takes 16,416 moves, of at least 16,415.
 It lacks docs, and has passed only its own tests. A node below its seat target keeps former data for up to `replacement_timeout`, which was not checked against erasures.
 
-## Slow and hot nodes: 832b5013
-
-A resumed node proxies its whole backlog to its neighbor, which raises the push p99 during its recovery. The draft paces those requests, broadcasts the votes of a
-silent coordinator, ranks proxy targets by load, retries refused reads, logs anti-entropy cursors less often, and adds `cluster load`. Its `replica-selection.md` has the figures.
-
-A reviewer (a model) read it and found no safety defect, but did not run it on a cluster. The retry has no test. The pacer has no maximum delay, and keeps the
-reservations of requests that it answers locally. Its merge was reverted, so reverting that again restores it.
-
 ## Exports without a clone: 280ae9d0
 
 | 6e78c259, MB/s | export | restore |
