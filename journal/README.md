@@ -38,6 +38,7 @@ Each entry records one design decision, with the options that were tried and the
 - [Sending the refs of an import](import.md)
 - [Full clones from a scan](inventory-clones.md)
 - [Isolation of a hot repository](isolation.md)
+- [Returning and slow replicas](replica-selection.md)
 - [The outcome of an update that later writes hide](known-outcomes.md)
 - [Landing changes on a busy branch](landing.md)
 - [Rebuilding a large repository](large-rebuilds.md)

@@ -48,6 +48,18 @@ By their mechanisms, the recoveries show the pacing, and the slow phase the vote
 Pacing costs the resumed node: its first answer came after 0.16 to 0.33 s instead of 0.10 to 0.30 s, and the far read p99 between the faults, which includes
 far-1's backlog, rose from 70, 125 and 143 to 141, 177 and 202 ms. The limit of 500 ms on the delay was added after these runs.
 
+The ranking alone, switched off and on in one build, alternately, on eight nodes (`--sites east=3,west=3,far=2`) with 20,000 reads/s and 3 s of `slow` for each east node.
+No run had a miss through the other nodes.
+
+| near p99 in ms | push without | push with | ref read without | ref read with |
+| --- | --- | --- | --- | --- |
+| Between the faults | 9.9, 9.7, 9.0 | 11.1, 11.1, 10.1 | 4.5, 3.9, 3.8 | 4.3, 4.2, 4.2 |
+| east-1 slow | 289, 326, 293 | 10.7, 10.8, 10.6 | 219, 260, 204 | 5.3, 4.9, 5.2 |
+| east-2 slow | 9.2, 9.4, 9.2 | 9.4, 9.5, 9.0 | 4.2, 4.5, 4.1 | 4.3, 4.5, 4.2 |
+| east-3 slow | 10.9, 10.6, 10.1 | 14.5, 12.9, 11.7 | 5.4, 5.1, 5.3 | 6.6, 5.5, 5.6 |
+
+It removes the stall behind a slow proxy target, and costs about 1 ms of push p99 between the faults, and up to 3.6 ms while another replica is slow.
+
 The cursor alone, on ten nodes with one push per second: 396 log syncs in 15 s instead of 1,564, in one run each. A restart or a failed poll
 now repeats up to 4,096 comparisons of digests per peer. The retry of refused reads has a test, but no measurement.
 
@@ -58,3 +70,6 @@ now repeats up to 4,096 comparisons of digests per peer. The retry of refused re
 - `failed_vote_keeps_no_value_beyond_a_truncation_with_a_retention` failed with these changes, which suggested a defect in the vote broadcast. The sequence blocked two of the
   routes that transfer objects, but not `/pack-stream`, and the changes had shifted the random choice of which pushes are streamed. The replica then caught up, and correctly rejected
   a stale push. With that route blocked too, it passes 96 seeds.
+- Moving all repositories of a busy owner to the hot threads gained nothing, and was removed. d5d13201 has its code. With two cores per node, 2,000 repositories of one owner
+  received 120,000 reads/s on two nodes, of which half were misses. Another owner's reads had no miss, but a p50 of 206, 235 and 212 ms without the change, and 202, 194 and 214 ms with it.
+  Its push p99 was 28 to 32 ms and 28 to 38 ms. Whether the owner became hot in these runs was not recorded. **One owner can still delay the reads of others.**

@@ -1,4 +1,4 @@
-//! Finds the repositories and owners whose requests take a large share of this node. See `journal/isolation.md`.
+//! Finds the repositories whose requests take a large share of this node. See `journal/isolation.md`.
 //!
 //! Reads and writes are rated separately, so that a repository's reads do not move its pushes.
 //! A request only reads one cache line, unless it is sampled.
@@ -22,20 +22,18 @@ const WINDOW_LENGTH: Duration = Duration::from_millis(100);
 /// The share of the worker threads from which requests are hot, and the share below which that ends.
 const START_SHARE: f64 = 0.2;
 const STOP_SHARE: f64 = 0.1;
-/// An owner needs this multiple of both shares, in its repositories that are not hot by themselves.
-const OWNER_SHARE_FACTOR: f64 = 2.0;
 const MAX_HOT_COUNT: usize = 8;
 /// Requests stay hot, and repositories in contention, for this long after the last window that showed it.
 /// A stall of the node thus does not return a backlog to the ordinary executors.
 const HOLD_TIME: Duration = Duration::from_secs(1);
-/// A key is the hash of the name of a repository or an owner, followed by these two bits.
+/// A key is the hash of a name, followed by these two bits.
 const USED_BIT: u64 = 1;
 const READ_BIT: u64 = 2;
 
 pub(crate) struct HotRepositories {
     hasher: RandomState,
     worker_count: usize,
-    /// 0 is an unused entry. Those come last.
+    /// 0 is an unused entry.
     hot_keys: [AtomicU64; MAX_HOT_COUNT],
     /// The box keeps the samples out of the cache line of `hot_keys`.
     window: Box<Mutex<Window>>,
@@ -79,8 +77,7 @@ impl HotRepositories {
     }
 
     pub fn is_hot(&self, name: &str, is_read: bool) -> bool {
-        let contains_name = |name| self.contains_key(self.compute_key(name, is_read));
-        self.hot_keys[0].load(Relaxed) != 0 && (contains_name(name) || contains_name(get_owner(name)))
+        self.contains_key(self.compute_key(name, is_read))
     }
 
     pub fn list_busiest(&self) -> Vec<RepositoryLoad> {
@@ -115,24 +112,13 @@ impl HotRepositories {
         }
         let sample_share = SAMPLE_COST.div_duration_f64(elapsed) / self.worker_count as f64;
         let Window { samples, rates, hot_ends, contention_end, .. } = window;
-        let mut mark_if_hot = |key, share| {
-            let min_share = if hot_ends.contains_key(&key) { STOP_SHARE } else { START_SHARE };
-            hot_ends.extend((share >= min_share).then_some((key, now + HOLD_TIME)));
-            share >= min_share
-        };
-        // The repositories of a sole owner stay isolated from its hot ones.
-        let has_several_owners = has_different_items(samples.values().map(|(name, _)| get_owner(name)));
-        let mut owner_shares = HashMap::<u64, f64>::default();
         rates.advance_time(now);
         for (key, (name, count)) in samples.drain() {
-            let (share, is_read) = (f64::from(count) * sample_share, key & READ_BIT != 0);
-            if !mark_if_hot(key, share) && has_several_owners {
-                *owner_shares.entry(self.compute_key(get_owner(&name), is_read)).or_default() += share;
+            let min_share = if hot_ends.contains_key(&key) { STOP_SHARE } else { START_SHARE };
+            if f64::from(count) * sample_share >= min_share {
+                hot_ends.insert(key, now + HOLD_TIME);
             }
-            rates.add_requests(name, is_read, SAMPLE_COST * count);
-        }
-        for (key, share) in owner_shares {
-            mark_if_hot(key, share / OWNER_SHARE_FACTOR);
+            rates.add_requests(name, key & READ_BIT != 0, SAMPLE_COST * count);
         }
         hot_ends.retain(|_, end| now < *end);
         let has_hot_writes = hot_ends.keys().any(|key| key & READ_BIT == 0);
@@ -140,10 +126,6 @@ impl HotRepositories {
         let mut keys = hot_ends.keys().copied();
         self.hot_keys.iter().for_each(|hot_key| hot_key.store(keys.next().unwrap_or(0), Relaxed));
     }
-}
-
-fn get_owner(repository_name: &str) -> &str {
-    repository_name.split_once('/').map_or(repository_name, |(owner, _)| owner)
 }
 
 fn has_different_items<T: PartialEq>(mut items: impl Iterator<Item = T>) -> bool {
@@ -169,23 +151,6 @@ mod tests {
             }
             assert_eq!(repositories.is_hot("a/busy", true), expected, "sample_count={sample_count}");
             assert!(!repositories.is_hot("a/busy", false) && !repositories.is_hot("a/light", true));
-        }
-    }
-
-    #[test]
-    fn rates_an_owner_by_its_repositories_that_are_not_hot() {
-        // Each case spreads 300 samples over a number of repositories, beside one sample of another repository.
-        for (repository_count, other_name, expected) in
-            [(100, "b/light", true), (1, "b/light", false), (100, "a/light", false)]
-        {
-            let repositories = HotRepositories::new(8, Arc::default());
-            let now = repositories.window.lock().started_at;
-            (0..300).for_each(|index| {
-                repositories.add_sample(&format!("a/{}", index % repository_count), true, now)
-            });
-            repositories.add_sample(other_name, true, now + WINDOW_LENGTH);
-            assert_eq!(repositories.is_hot("a/idle", true), expected, "{repository_count}, {other_name}");
-            assert!(!repositories.is_hot("a/idle", false) && !repositories.is_hot("b/light", true));
         }
     }
 
