@@ -66,7 +66,7 @@ now repeats up to 4,096 comparisons of digests per peer. The retry of refused re
 ## Wrong guesses
 
 - The first pacer had no maximum delay, and kept the reservations of the requests that the node answered itself. A backlog of 100,000 reads
-  then delayed the next lagging replica's requests by 2 s, although none of them had been sent.
+  would have delayed the next proxied requests by about 2 s, even if none of them had been sent.
 - `failed_vote_keeps_no_value_beyond_a_truncation_with_a_retention` failed with these changes, which suggested a defect in the vote broadcast. The sequence blocked two of the
   routes that transfer objects, but not `/pack-stream`, and the changes had shifted the random choice of which pushes are streamed. The replica then caught up, and correctly rejected
   a stale push. With that route blocked too, it passes 96 seeds.
