@@ -22,7 +22,8 @@ Three interactions were not in the model, because every reboot used to change th
 
 - A recovery names its sources by storage id, which all images with a ticket share. A map with a new recovery therefore discards a pending ticket.
 - A node could promise a restart of group 0, be restored, redeem and vote. It now promises nothing while its ticket is pending.
-- A revocation counted a peer's earlier acknowledgement until the map changed. A new continuity id now removes it.
+- A revocation counted a peer's earlier acknowledgement until the map changed. The first fix removed it at a heartbeat with a new continuity id, which a partitioned sequencer
+  never receives. Now only a voter acknowledges a batch: it has ended every earlier ticket, and a later ticket follows the batch in its log.
 
 ## Simulation
 

@@ -48,12 +48,7 @@ impl MembershipDriver {
             membership.revocations.observe_position(sender, report.revocation_position);
         }
         if class != ReportClass::ForeignCluster {
-            let previous =
-                membership.peers.continuity_ids.lock().insert(sender, (report.continuity_id, Instant::now()));
-            // An image from before an acknowledgement can redeem an unused ticket without a change of the map.
-            if previous.is_none_or(|(continuity_id, _)| continuity_id != report.continuity_id) {
-                membership.revocations.acknowledgements.lock().remove(&sender);
-            }
+            membership.peers.continuity_ids.lock().insert(sender, (report.continuity_id, Instant::now()));
         }
         let is_voter = report.can_vote;
         membership.peers.reports.write().insert(sender, (report, class));

@@ -41,7 +41,11 @@ impl Rpc for OfferBatch {
             store.observe_position(caller, position);
         }
         tokio::time::timeout(Self::TIMEOUT, store.wait_until_durable(position)).await?;
-        Ok(driver.context.require_map()?.version)
+        // Until a node votes, an image without the batch can redeem its shutdown ticket under the same map.
+        match driver.context.membership.can_vote() {
+            true => Ok(driver.context.require_map()?.version),
+            false => Err("the node has stored the batch, but does not vote yet".into()),
+        }
     }
 }
 
@@ -206,5 +210,30 @@ impl MembershipDriver {
             copy = self.context.run_blocking(append_batches).await.ok_or_else(build_error)?;
         }
         Ok(copy)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_node::TestNode;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn only_a_voter_acknowledges_an_offered_batch() {
+        let node = TestNode::start_node().await;
+        let (driver, context) = (&node.cluster.membership, &node.cluster.context);
+        let (membership, store) = (&context.membership, &context.membership.revocations);
+        let offer_token = async |sequence: u64| {
+            let (log, position) = (store.get_log(), BatchPosition { sequence, id: sequence });
+            let tokens = vec![(sequence.into(), u64::MAX)];
+            let batch = Arc::new(log.build_batch(position, tokens, log.get_bounds(), 0, store.observe_age()));
+            let offer = OfferBatch { cluster_id: context.require_map().unwrap().cluster_id, batch };
+            let response = offer.execute(driver, NodeId::from_name("b")).await;
+            assert!(context.is_token_revoked(sequence.into(), u64::MAX));
+            response
+        };
+        assert!(offer_token(1).await.is_ok());
+        membership.suspend_voting(membership.get_storage_id());
+        assert!(offer_token(2).await.is_err());
     }
 }
