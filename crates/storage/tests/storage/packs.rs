@@ -700,6 +700,26 @@ fn admits_a_logged_pack_under_a_size_limit_while_a_pack_index_is_damaged() {
     assert_eq!(read_blob(&store, &oid).unwrap(), b"content");
 }
 
+/// Shows the open bug B261.
+#[test]
+#[should_panic(expected = "the packing waits for the end of the collection")]
+fn packs_a_repository_during_its_collection() {
+    let fixture = Fixture::with_small_packs();
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let main = Revision::default().push_commits(&store, 10, &mut StdRng::seed_from_u64(1));
+    index_all_records(&storage);
+    wait_until("packing is due", || storage.list_due_packings() == [REPOSITORY]);
+    let mut packed_branch = None;
+    let get_roots = || {
+        store.try_run_due_packing(main.to_default_branch())?;
+        packed_branch = store.get_packed_branch()?;
+        Ok(vec![main.get_oid()])
+    };
+    storage.collect_garbage(&REPOSITORY, get_roots).unwrap();
+    assert!(packed_branch.is_some(), "the packing waits for the end of the collection");
+}
+
 /// One task packs all repositories of a node, so it must not wait for the collection of one of them (B261).
 #[test]
 fn postpones_a_due_packing_while_its_repository_is_collected() {
