@@ -1,5 +1,6 @@
 //! Five-node clusters, shared between tests that inject no fault.
 
+use std::cell::RefCell;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -23,16 +24,23 @@ const LOG_TAIL_LINE_COUNT: usize = 15;
 static PRIVATE_CLUSTER_COUNT: Mutex<usize> = Mutex::new(0);
 static PRIVATE_CLUSTER_STOPPED: Condvar = Condvar::new();
 
-/// Bounds the number of private clusters that run at once.
+/// Bounds the number of tests that run private clusters at once.
 pub(super) struct Permit;
 
 impl Permit {
-    pub fn acquire_permit() -> Self {
+    /// The clusters of one test share its permit. A test that waited for a second one could deadlock.
+    pub fn acquire_permit() -> Arc<Self> {
+        thread_local!(static THREAD_PERMIT: RefCell<Weak<Permit>> = const { RefCell::new(Weak::new()) });
+        if let Some(permit) = THREAD_PERMIT.with_borrow(Weak::upgrade) {
+            return permit;
+        }
         let max_count = (std::thread::available_parallelism().unwrap().get() / 3).clamp(1, 10);
         let mut count = PRIVATE_CLUSTER_COUNT.lock();
         PRIVATE_CLUSTER_STOPPED.wait_while(&mut count, |count| *count >= max_count);
         *count += 1;
-        Self
+        let permit = Arc::new(Self);
+        THREAD_PERMIT.set(Arc::downgrade(&permit));
+        permit
     }
 }
 
@@ -48,7 +56,7 @@ pub struct TestCluster {
     /// `cluster.json` as of the first start.
     pub description: ClusterDescription,
     directory: TempDir,
-    _permit: Option<Permit>,
+    _permit: Option<Arc<Permit>>,
 }
 
 /// The name makes the path too long for a Unix socket address, and needs quoting.
@@ -87,7 +95,7 @@ impl TestCluster {
         Self::start_cluster(arguments, Some(Permit::acquire_permit()))
     }
 
-    fn start_cluster(arguments: &[&str], permit: Option<Permit>) -> Self {
+    fn start_cluster(arguments: &[&str], permit: Option<Arc<Permit>>) -> Self {
         let directory = create_directory();
         let process = start_process(&directory, &[&["--set", "worker_threads=2"], arguments].concat());
         Self { description: process.read_description().unwrap(), process, directory, _permit: permit }

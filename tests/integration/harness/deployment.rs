@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::{Child, Command};
+use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
@@ -28,7 +29,7 @@ pub struct Deployment {
     pub nodes: Vec<DeployedNode>,
     /// The operator's directory, with `keys`, `admin.token` and `https-ca.pem`.
     pub directory: TempDir,
-    _permit: Permit,
+    _permit: Arc<Permit>,
 }
 
 impl DeployedNode {
