@@ -2,13 +2,6 @@
 
 These commits are in the history of `main` without their changes. None has passed an independent review. All figures are single runs on a shared machine.
 
-## Slow and hot nodes: 832b5013
-
-A resumed node proxies its whole backlog to its neighbor, which raises the push p99 during its recovery. The draft paces those requests, broadcasts the votes of a
-silent coordinator, ranks proxy targets by load, retries refused reads, logs anti-entropy cursors less often, and adds `cluster load`. Its `replica-selection.md` has the figures.
-
-A reviewer (a model) read it and found no safety defect, but did not run it on a cluster. The retry has no test. The pacer has no maximum delay, and keeps the
-reservations of requests that it answers locally. Its merge was reverted, so reverting that again restores it.
 
 ## Exports without a clone: 280ae9d0
 
