@@ -73,6 +73,11 @@ impl Filter {
         others.iter().all(is_omitted).then_some(kept)
     }
 
+    /// Like [`Self::list_whole_kinds`], but ignores `blob_size_limit`, which a pack index can evaluate.
+    pub(super) fn list_range_kinds(&self) -> Option<Vec<ObjectKind>> {
+        Self { blob_size_limit: None, ..*self }.list_whole_kinds()
+    }
+
     /// Returns whether a receiver that uses this filter has every object of `kind` that its commits reach.
     pub(super) fn includes_all(&self, kind: ObjectKind) -> bool {
         self.includes_kind(kind)

@@ -14,6 +14,7 @@ mod filter;
 mod history_prefix;
 mod inventory;
 mod objects;
+mod omissions;
 mod peer;
 mod range_copy;
 mod sharing;
@@ -81,6 +82,7 @@ impl PackSpecification {
 trait PackPrefix {
     fn count_objects(&self) -> usize;
 
+    /// Also true for an object that the prefix omits because the receiver has it.
     fn has_object(&self, oid: &ObjectId) -> Result<bool>;
 
     fn copy_entries(&self, output: &mut PackOutput<'_>) -> Result<()>;

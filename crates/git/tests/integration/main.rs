@@ -5,6 +5,7 @@ mod clonability;
 mod commit_graph;
 mod fetch;
 mod fuzz;
+mod history_ranges;
 mod ingest;
 mod inventory;
 mod memory_budget;
