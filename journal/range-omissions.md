@@ -32,8 +32,25 @@ Only the chosen ones were built.
 
 The first comparison ran the rows in this order without a restart, so the old `blob:limit` clone filled the caches for the later rows. The last two were repeated after restarts.
 
+## Review
+
+A second model compared real `git` clients with stock Git's `upload-pack` on a cluster, with two random histories of about 1,000 commits, merges, tags and
+8,000 to 10,000 objects. It did so after packing, after `main` had moved, with a scoped token, after a forced push, a collection and an erasure, and with protocol versions 0 and 2.
+All 92 results passed `fsck`. They had Git's objects, except that a `blob:limit` client of stock Git has 21 to 30 more after `--unshallow`, which takes the unchanged per-object path here.
+
+| size against Git's after `repack -adf` | 559d3663, one history | 38db7e1c |
+| --- | --- | --- |
+| `blob:limit` of 1 KiB to 1 MiB | 0.78 to 0.91 | 0.84 to 0.94 |
+| Blobless unshallow | 0.75 to 0.76 | 0.80 to 0.83 |
+| Unshallow of all branches | 2.1 to 2.2 | 1.05 to 1.25 |
+| Unshallow of one branch | 1.97 to 2.06 | 1.42 to 1.82 |
+
+The review changed two things. A commit outside the segments may now have deltas against the shallow tree, and the whole entries of a `blob:limit` clone stay out of the object cache.
+
 ## Open
 
+- **Unshallow misses the size target of 1.2** against a Git that has recomputed its deltas. The 1.09 above is against one that reused them. The probable cause is that a segment
+  has a file's oldest version whole, where Git has the newest, which the client has. A new delta per such file would cost about as much as the build of a snapshot.
 - Unshallow costs 0.18 times Git's CPU time, and the target is 0.1. The difference from a full clone is probably the listing of the tree, which a snapshot's index could replace. It was not profiled.
 - Clones deeper than 1, clients with further haves, long fetches, lazy blobs and other branches are still served per object.
 - Nothing was measured with a million commits.

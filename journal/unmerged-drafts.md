@@ -37,8 +37,3 @@ Its versions of `tls.md` and `push-capacity.md` have the profiles. 716fe17f runs
 Git 2.47 with GnuTLS resumed no session.
 
 The insertion of packs was the wrong guess for the limit of POSTs. At 7,000/s, it takes 18 µs per push, and the replica thread 87.
-
-## Filtered clones and unshallow fetches: 38db7e1c
-
-It copies ranges of segments for `blob:limit` clones and for `--unshallow`. Its `range-omissions.md` has the figures. A reviewer (a model) read it and found no wrong pack, but did not
-run it on a cluster. After a move of `main`, an unshallow fetch can send whole objects instead of deltas, and a clone can evict the object cache. Its merge was reverted.

@@ -24,7 +24,7 @@ pub(super) struct HistoryPrefix<'a> {
 }
 
 impl<'a> HistoryPrefix<'a> {
-    /// Returns the longest prefix whose tip the wants reach, and the rest of the clone as a fetch on top of it.
+    /// Returns the longest prefix whose tip the wants reach, and the rest of the request as a fetch on top of it.
     pub(super) fn select_prefix(
         reader: &ObjectReader<'a>,
         specification: &PackSpecification,
@@ -114,7 +114,7 @@ impl PackPrefix for HistoryPrefix<'_> {
     }
 
     fn has_object(&self, oid: &ObjectId) -> Result<bool> {
-        if self.omissions.is_at_receiver(oid) {
+        if self.is_at_receiver(oid) {
             return Ok(true);
         }
         let entry = self.history.find_entry(oid)?;
@@ -123,6 +123,10 @@ impl PackPrefix for HistoryPrefix<'_> {
                 && self.kinds.contains(&entry.header.kind)
                 && !self.omissions.has_entry(&entry)
         }))
+    }
+
+    fn is_at_receiver(&self, oid: &ObjectId) -> bool {
+        self.omissions.is_at_receiver(oid)
     }
 
     fn copy_entries(&self, output: &mut PackOutput<'_>) -> Result<()> {

@@ -4,8 +4,8 @@
 //! 2. `objects` lists their new trees and blobs, from the cached tree diffs of `changes`.
 //! 3. `writer` copies stored entries, and encodes an entry only if its base cannot be used.
 //!
-//! A clone starts with a `history_prefix`, or without history packs with an `inventory`. A depth-1 clone copies its
-//! tree from a `snapshot`. These steps then produce only the rest.
+//! A clone or an unshallow fetch starts with a `history_prefix`, and a full clone without history packs with an `inventory`.
+//! A depth-1 clone copies its tree from a `snapshot`. These steps then produce only the rest.
 
 mod changes;
 mod commits;
@@ -78,12 +78,17 @@ impl PackSpecification {
     }
 }
 
-/// Entries that a pack copies in bulk. Their objects are closed under delta bases, and under the links that the filter keeps.
+/// Entries that a pack copies in bulk. With the receiver's objects, they are closed under delta bases, and under the links that the filter keeps.
 trait PackPrefix {
     fn count_objects(&self) -> usize;
 
     /// Also true for an object that the prefix omits because the receiver has it.
     fn has_object(&self, oid: &ObjectId) -> Result<bool>;
+
+    /// Returns whether `oid` may be the base of a thin delta.
+    fn is_at_receiver(&self, _oid: &ObjectId) -> bool {
+        false
+    }
 
     fn copy_entries(&self, output: &mut PackOutput<'_>) -> Result<()>;
 

@@ -1,4 +1,4 @@
-//! Copies the ranges of segments into one pack, in which every delta is an offset delta.
+//! Copies the ranges of segments into one pack, in which every delta against an entry of that pack is an offset delta.
 //!
 //! A segment names a base in an earlier one by its oid. Some clients resolve such a ref delta only against objects
 //! outside the pack. An offset is shorter than an oid, so the distances of the other deltas change too.
@@ -186,7 +186,9 @@ impl CopiedEntries {
         let (stored_type, size) = read_entry_header(&mut head, reader.get_object_format())?;
         let entry_type = match (self.reencodings.get(&(segment_index, location.stored_end)), stored_type) {
             (Some(Reencoding::Whole { oid }), _) => {
-                let entry = load_whole_entry(reader, oid)?;
+                // A history has any number of these, and they would evict the entries of small fetches.
+                let reader = ObjectReader { caches_entries: false, caches_delta_results: false, ..*reader };
+                let entry = load_whole_entry(&reader, oid)?;
                 output.write_entry_header(EntryType::Whole(entry.header.kind), entry.header.size);
                 output.write_bytes(entry.stream.as_ref().expect("an encoded whole entry has a stream"))?;
                 return Ok(false);

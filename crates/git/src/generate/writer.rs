@@ -203,6 +203,9 @@ impl EntryWriter<'_, '_> {
         Ok(match index.map(|index| self.states[index]) {
             Some(WriteState::Written { offset, depth }) => Some(UsableBase { offset: Some(offset), depth }),
             Some(_) => None,
+            None if self.list.base.is_some_and(|prefix| prefix.is_at_receiver(oid)) => {
+                Some(UsableBase { offset: None, depth: 0 })
+            }
             // Some clients that request offset deltas cannot resolve a ref delta against an entry of the same pack.
             None if self.format == EntryFormat::Git
                 && self.options.use_offset_deltas

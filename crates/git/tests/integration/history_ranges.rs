@@ -194,3 +194,17 @@ fn unshallows_a_depth_one_clone_without_its_trees_and_blobs() {
         }
     }
 }
+
+#[test]
+fn sends_a_delta_against_the_shallow_tree_for_a_file_that_has_changed_since_the_clone() {
+    let fixture = Fixture::new(1, SHA1);
+    let content: String =
+        (0..4000u64).map(|number| format!("{:x}\n", number.wrapping_mul(0x9e37_79b9_7f4a_7c15))).collect();
+    let (shallow_oid, _) =
+        fixture.repository.commit_files(Some(fixture.origin.resolve_name("main")), &[("large", &content)]);
+    let (tip, _) = fixture.repository.commit_files(Some(shallow_oid), &[("large", &(content + "end"))]);
+    let lines = [format!("shallow {shallow_oid}"), format!("deepen {}", i32::MAX)];
+    let [old_size, new_size] =
+        [shallow_oid, tip].map(|oid| fixture.fetch_pack(&oid.to_string(), &lines).len());
+    assert!(new_size < old_size + 1000, "old_size={old_size}, new_size={new_size}");
+}
