@@ -6,6 +6,7 @@ Each entry records one design decision, with the options that were tried and the
 - [The audit log shares one non-blocking queue with the other log lines](audit-log.md)
 - [The baseline](baseline.md)
 - [The catalog](catalog.md)
+- [Cells](cells.md)
 - [The cost of cleanup and of a replicated push in the storage](cleanup-and-storage-cost.md)
 - [Accepted implies clonable](clonability.md)
 - [Base packs for clones](clone-base-packs.md)
@@ -38,7 +39,6 @@ Each entry records one design decision, with the options that were tried and the
 - [Sending the refs of an import](import.md)
 - [Full clones from a scan](inventory-clones.md)
 - [Isolation of a hot repository](isolation.md)
-- [Returning and slow replicas](replica-selection.md)
 - [The outcome of an update that later writes hide](known-outcomes.md)
 - [Landing changes on a busy branch](landing.md)
 - [Rebuilding a large repository](large-rebuilds.md)
@@ -65,10 +65,13 @@ Each entry records one design decision, with the options that were tried and the
 - [Small pushes beside clones and large pushes](push-interference.md)
 - [Memory of large and hostile pushes](push-memory.md)
 - [Round trips of a push](push-round-trips.md)
+- [Size filters and unshallow fetches from the segments](range-omissions.md)
 - [Read capacity and overload](read-capacity.md)
 - [Rounds on the reader threads](read-rounds.md)
 - [A complete ref history without work on the push path](ref-history.md)
 - [The speed and feature work that was taken back](refused-speed-work.md)
+- [Limits of repairs, and returning nodes](repair-limits.md)
+- [Returning and slow replicas](replica-selection.md)
 - [Threads around a hot replica](replica-threading.md)
 - [Retention by observed running time](retention-by-running-time.md)
 - [A replica that returns](returning-replicas.md)

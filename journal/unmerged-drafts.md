@@ -2,7 +2,6 @@
 
 These commits are in the history of `main` without their changes. None has passed an independent review. All figures are single runs on a shared machine.
 
-
 ## Exports without a clone: 280ae9d0
 
 | 6e78c259, MB/s | export | restore |
