@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
@@ -186,6 +186,21 @@ impl Directory {
         Ok(())
     }
 
+    /// Makes the files durable that another program has written, such as those of a copied or restored directory.
+    ///
+    /// A dedicated volume takes one `syncfs`, whatever its file count. On a shared one, that would wait for the writes of other programs.
+    pub fn sync_contents(&self) -> io::Result<()> {
+        let parent = self.outer_root.parent().unwrap_or(&self.outer_root);
+        if self.outer_root.metadata()?.dev() != parent.metadata()?.dev() {
+            return Ok(rustix::fs::syncfs(File::open(&self.outer_root)?)?);
+        }
+        // The recovery of the log syncs its segments.
+        for path in [&self.root.join(FORMAT_FILE), &self.index, &self.data] {
+            sync_recursively(path)?;
+        }
+        [&self.log, &self.root].into_iter().try_for_each(|path| sync_directory(path))
+    }
+
     /// Deletes what an interrupted creation has left, which contains no record.
     pub fn revert_creation(&self) -> io::Result<()> {
         if self.root.join(NEW_FORMAT_FILE).try_exists()? && !self.root.join(FORMAT_FILE).try_exists()? {
@@ -351,6 +366,18 @@ pub fn remove_unused_file(path: &Path) -> io::Result<()> {
 pub fn ignore_device_error(path: &Path, error: io::Error) -> io::Result<()> {
     tracing::error!(path = %path.display(), %error, "cannot remove an unused file");
     if is_device_error(&error) { Ok(()) } else { Err(error) }
+}
+
+/// Skips an entry that is deleted meanwhile, and an unreadable one, whose damage its readers report.
+fn sync_recursively(path: &Path) -> io::Result<()> {
+    let file = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound || is_unreadable_entry(&error) => return Ok(()),
+        result => result?,
+    };
+    if file.metadata()?.is_dir() {
+        fs::read_dir(path)?.try_for_each(|entry| sync_recursively(&entry?.path()))?;
+    }
+    file.sync_all()
 }
 
 pub fn sync_directory(path: &Path) -> io::Result<()> {

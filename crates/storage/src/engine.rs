@@ -119,6 +119,9 @@ impl Engine {
                 "upgraded the disk format"
             );
         }
+        if !is_new {
+            directory.sync_contents()?;
+        }
         let packing_queue = PackingQueue::new(options.packing);
         let engine = Self {
             damage_table: DamageTable::load_table(&index, &packing_queue)?,

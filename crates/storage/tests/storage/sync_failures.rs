@@ -136,6 +136,31 @@ fn stops_at_any_failed_sync_and_recovers_everything_acknowledged() {
     }
 }
 
+/// B405: a copy of a data directory may exist only in the page cache.
+#[test]
+fn syncs_every_existing_file_at_the_start() {
+    let _guard = TEST_LOCK.lock();
+    let fixture = Fixture::with_checkpoints().bypass_log_if(true);
+    let storage = fixture.open_storage();
+    advance_head(&storage, 1, drop).unwrap();
+    storage.close_storage();
+    drop(storage);
+    let mut paths = vec![fixture.get_path(""), fixture.get_path("FORMAT")];
+    for subdirectory in ["data", "index/tables"] {
+        let files = fixture.list_files(subdirectory);
+        assert!(!files.is_empty(), "subdirectory={subdirectory}");
+        paths.extend(files.into_iter().chain([fixture.get_path(subdirectory)]));
+    }
+    let inodes: Vec<_> = paths.iter().map(|path| path.metadata().unwrap().ino()).collect();
+
+    install_disk(&fixture, "");
+    let _storage = fixture.open_storage();
+    let disk = DISK.lock().take().unwrap();
+    for (path, inode) in paths.iter().zip(inodes) {
+        assert!(disk.synced_contents.contains_key(&inode) || !path.exists(), "path={path:?} is not synced");
+    }
+}
+
 /// Fails one sync of packing, merging and collection, and then discards the unsynced bytes of all data files and log
 /// segments, like a power loss. Returns false if there are at most `sync_index` syncs.
 fn run_packing_with_failure(sync_index: usize) -> bool {
