@@ -58,8 +58,8 @@ Each entry records one design decision, with the options that were tried and the
 - [Transfers between replicas](peer-transfer.md)
 - [Performance of earlier versions](performance-of-earlier-versions.md)
 - [Placement](placement.md)
-- [Checking the guarantees from outside](promise-check.md)
 - [An independent check of the promises of 0.7.0](promise-check-0-7.md)
+- [Checking the guarantees from outside](promise-check.md)
 - [The outcome of a proxied write](proxied-writes.md)
 - [Push capacity of one repository](push-capacity.md)
 - [`.have` lines of a push advertisement](push-haves.md)
