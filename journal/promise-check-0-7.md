@@ -41,7 +41,8 @@ Time limits below 60 s were not checked, because the machine had a load average 
 | Check | Result |
 | --- | --- |
 | Runs on 559d3663 | Two, with 15,049 acknowledged pushes, 44,078 reads, 2,838 acknowledged landings and 103 erasures: no violation. `refquorum check` beside the second had none in 58,828 operations. |
-| The checker | It reported each of 18 violations that were injected into each recorded history. |
+| With the fix of B405 | One run on 559d3663 and one on 459f7066, both development builds: no violation. `refquorum check` beside them had none in 61,326 and 81,670 operations. Without the fix, the new schedule for B405 fails. |
+| The checker | It reported each of 18 violations that were injected into each complete history. |
 | Negative control | With `fsync` disabled before the power loss, the run fails. |
 | 186 reproductions of earlier bugs, on 559d3663 | 175 pass, and B33, B108 and B120 fail as listed. Six assume the export layout of 0.6.0, one that a large push is not streamed, and one that a recovery asks its sources once. Those eight pass when adapted. |
 
