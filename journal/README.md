@@ -66,6 +66,7 @@ Each entry records one design decision, with the options that were tried and the
 - [Round trips of a push](push-round-trips.md)
 - [Read capacity and overload](read-capacity.md)
 - [Rounds on the reader threads](read-rounds.md)
+- [The timeline of a whole push](push-timeline.md)
 - [A complete ref history without work on the push path](ref-history.md)
 - [The speed and feature work that was taken back](refused-speed-work.md)
 - [Threads around a hot replica](replica-threading.md)
