@@ -38,7 +38,7 @@ pub fn run_node(config_file: &Path) -> Result<()> {
     initialize_logging(config.log_format)?;
     refquorum_dev::raise_descriptor_limit().context("cannot raise the descriptor limit")?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(config.worker_threads)
+        .worker_threads(if std::env::var("EXPERIMENTS").is_ok_and(|letters| letters.contains('w')) { 2 } else { config.worker_threads })
         .thread_name("worker")
         .enable_all()
         .build()?;

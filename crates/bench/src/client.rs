@@ -46,8 +46,21 @@ impl Endpoint {
     }
 
     pub async fn open_connection(&self) -> io::Result<Connection> {
-        let Some(tls) = self.tls.clone() else { return Connection::connect_to_address(self.address).await };
-        Connection::start_tls(open_socket(self.address).await?, tls).await
+        let started_at = std::time::SystemTime::now();
+        let socket = open_socket(self.address).await?;
+        let key = u32::from(socket.local_addr()?.port()) << 16 | u32::from(self.address.port());
+        refquorum_types::trace::write_event(started_at, format_args!("c_open {key}"));
+        refquorum_types::trace!("c_tcp {key}");
+        let mut connection = match self.tls.clone() {
+            Some(tls) => {
+                let connection = Connection::start_tls(socket, tls).await?;
+                refquorum_types::trace!("c_tls {key}");
+                connection
+            }
+            None => Connection::from_stream(socket),
+        };
+        connection.key = key;
+        Ok(connection)
     }
 
     /// Computes the handshake on another thread, because it takes the CPU time of about 20 reads.

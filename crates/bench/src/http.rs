@@ -91,7 +91,7 @@ fn parse_head(bytes: &[u8]) -> io::Result<Option<Head>> {
     Ok(Some(head))
 }
 
-trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
@@ -108,6 +108,7 @@ pub struct Connection {
     stream: Box<dyn Stream>,
     buffer: Vec<u8>,
     is_reusable: bool,
+    pub key: u32,
 }
 
 impl Connection {
@@ -123,8 +124,8 @@ impl Connection {
         Ok(Self::from_stream(Box::pin(TlsConnector::from(config).connect(name, socket)).await?))
     }
 
-    fn from_stream(stream: impl Stream + 'static) -> Self {
-        Self { stream: Box::new(stream), buffer: Vec::new(), is_reusable: true }
+    pub(crate) fn from_stream(stream: impl Stream + 'static) -> Self {
+        Self { stream: Box::new(stream), buffer: Vec::new(), is_reusable: true, key: 0 }
     }
 
     /// Sends `request` except for its last `withheld_length` bytes, which `send_bytes` sends later.

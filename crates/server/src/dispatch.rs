@@ -49,6 +49,7 @@ pub(crate) async fn handle_request(
     origin: Origin<'_>,
 ) -> Response {
     let started_at = Instant::now();
+    refquorum_types::trace::record_step("request");
     let (mut head, body) = request.into_parts();
     let mut body = RequestBody::new(body, &head.headers, server.get_limits());
     let request_id = match origin {
@@ -113,6 +114,7 @@ async fn serve_route(
     push_connection::check_push_permission(server, origin, route, head)?;
     admit_request(server, route, origin)?;
     let claims = server.tokens.verify_header(head.headers.get(AUTHORIZATION))?;
+    refquorum_types::trace::record_step("token");
     annotate_request(head, |entry| entry.set_claims(&claims));
     push_connection::grant_push_permission(origin, route, &claims);
     let expiry_rule = select_expiry_rule(&server.cluster.context, route, &claims, &head.headers, hop_count);

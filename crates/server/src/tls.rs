@@ -54,7 +54,8 @@ pub(crate) fn load_acceptor(config: &HttpsConfig) -> Result<TlsAcceptor, NodeErr
     let key_pem = std::fs::read(&config.key_file).map_err(|error| build_error(&config.key_file, error))?;
     let key = PrivateKeyDer::from_pem_slice(&key_pem)
         .map_err(|_| build_error(&config.key_file, "expected a PEM private key"))?;
-    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+    provider.cipher_suites.sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
     let build_config = |name| {
         let mut kx_groups = provider.kx_groups.clone();
         kx_groups.retain(|group| [POST_QUANTUM_GROUP, name].contains(&group.name()));
@@ -65,6 +66,8 @@ pub(crate) fn load_acceptor(config: &HttpsConfig) -> Result<TlsAcceptor, NodeErr
                     builder.with_no_client_auth().with_single_cert(chain.clone(), key.clone_key())
                 })
                 .map_err(|error| build_error(&config.key_file, error))?;
+        if refquorum_types::trace::has_experiment('t') { server_config.send_tls13_tickets = 0; }
+        server_config.ignore_client_order = refquorum_types::trace::has_experiment('c');
         server_config.alpn_protocols = vec![b"http/1.1".into()];
         Ok((name, Arc::new(server_config)))
     };

@@ -7,6 +7,7 @@ mod group;
 mod ref_name;
 mod ref_pattern;
 mod repository;
+pub mod trace;
 
 pub use actor::{Actor, InvalidSubject, Subject};
 pub use cluster_version::ClusterVersion;

@@ -223,11 +223,12 @@ impl Workload<'_> {
             return remote.post_push(&push.body, 1).await;
         }
         let (mut connection, _permit) = remote.pool.open_connection().await?;
-        let sent_at = Instant::now();
+        let (sent_at, first_key) = (Instant::now(), connection.key);
         let advertisement = get_body(
             connection.exchange_request(&endpoint.host, &remote.build_advertisement_request()).await?,
             200,
         )?;
+        refquorum_types::trace!("c_done {first_key}");
         if self.check_advertisement(options, branch, advertisement, sent_at)? != push.old {
             return Ok(Outcome::Stale);
         }
@@ -236,8 +237,11 @@ impl Workload<'_> {
             None => endpoint.open_connection().await?,
         };
         *post = begin_post();
+        let key = connection.key;
         let response =
             connection.exchange_request(&endpoint.host, &remote.build_push_request(&push.body)).await?;
+        refquorum_types::trace!("c_done {key}");
+        refquorum_types::trace!("push {first_key} {key} {} {} {}", endpoint.site, push.body.len(), tracked.name);
         parse_push_response(response.status, response.body, 1)
     }
 

@@ -33,7 +33,7 @@ impl SystemEnvironment {
         Ok(Self {
             worker_runtime: Handle::current(),
             frame_runtime: BackgroundRuntime::new_for_frames(
-                worker_count.div_ceil(WORKERS_PER_FRAME_THREAD),
+                if refquorum_types::trace::has_experiment('f') { 1 } else { worker_count.div_ceil(WORKERS_PER_FRAME_THREAD) },
             )?,
             blocking_runtime: BackgroundRuntime::new_for_blocking()?,
             transfer_runtime: BackgroundRuntime::new_for_blocking()?,

@@ -423,6 +423,7 @@ impl ReplicaHost {
     }
 
     fn request_sync(self: &Arc<Self>, handle: &Arc<ReplicaHandle>, position: LogPosition) {
+        refquorum_types::trace!("sync_request 0");
         let (replicas, handle) = (self.clone(), handle.clone());
         let callback = move || {
             replicas.context.membership.advance_mark(replicas.context.storage.get_durable_position());
@@ -448,7 +449,7 @@ impl ReplicaHost {
             }
             // A send fails if the client has disconnected.
             Effect::CompleteRead(sender, result) => drop(sender.send(result)),
-            Effect::CompleteUpdate(sender, outcome) => drop(sender.send(outcome)),
+            Effect::CompleteUpdate(sender, outcome) => { refquorum_types::trace!("complete 0"); _ = sender.send(outcome) }
             Effect::CompleteCall(send_result) => send_result(),
             Effect::NotifyWatchers(signal) => signal.notify_waiters(),
         }
@@ -464,11 +465,14 @@ impl ReplicaHost {
         first_events: Vec<Event>,
     ) -> Result<Registers, ReadError> {
         let (started_at, (sender, receiver)) = (self.context.started_at.elapsed(), oneshot::channel());
+        refquorum_types::trace::record_step("submit");
         self.submit_read_events(
             handle,
             first_events.into_iter().chain([Event::Read { selectors, options, sender }]),
         );
+        refquorum_types::trace::record_step("sent");
         let registers = receiver.await.unwrap_or(Err(ReadError::NotVoter))?;
+        refquorum_types::trace::record_step("result");
         self.adopt_revealed_revocations(handle, started_at).await?;
         Ok(registers)
     }
@@ -486,8 +490,12 @@ impl ReplicaHost {
             let pin = handle.objects.pin_objects(&[oid]).ok().filter(Pin::is_complete)?;
             Some(PinnedObjects { pin, oids: [oid].into() })
         });
+        refquorum_types::trace::record_step("submit");
         self.submit_events(handle, [Event::Update { request, sender, objects }]);
-        receiver.await.unwrap_or(UpdateOutcome::Unknown)
+        refquorum_types::trace::record_step("sent");
+        let outcome = receiver.await.unwrap_or(UpdateOutcome::Unknown);
+        refquorum_types::trace::record_step("result");
+        outcome
     }
 }
 

@@ -89,8 +89,10 @@ impl ReplicaHost {
         bytes: Bytes,
         reservation: Box<Reservation>,
     ) {
+        refquorum_types::trace!("store {}.{}", id.proposer, id.counter);
         let attachment = Attachment::new(bytes, reservation.conditions.erasure_count);
         let build_event = move |objects| {
+            refquorum_types::trace!("stored {}.{}", id.proposer, id.counter);
             drop(reservation);
             Event::StoreEnd { id, is_dropped: false, objects }
         };

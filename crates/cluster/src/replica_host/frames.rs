@@ -50,6 +50,21 @@ pub(crate) struct Envelope {
     pub attachment: Bytes,
 }
 
+pub(super) fn trace_message(direction: &str, sender: NodeId, message: &Message) {
+    use refquorum_types::trace;
+    match message {
+        Message::Unconfirmed(message) => {
+            let transaction = message.submission.get_transaction();
+            let id = transaction.id;
+            trace!("{direction}U {}.{} {sender:?} {}", id.proposer, id.counter, transaction.writes.first().map_or("", |write| write.name.as_str()));
+        }
+        Message::Endorsements(ids) => ids.iter().for_each(|id| trace!("{direction}E {}.{} {sender:?}", id.proposer, id.counter)),
+        Message::Accepted { transaction: id, .. } => trace!("{direction}A {}.{} {sender:?}", id.proposer, id.counter),
+        Message::Prepare { .. } if direction == "send" => trace::record_step("prepare"),
+        _ => {}
+    }
+}
+
 impl ReplicaHost {
     pub(super) fn encode_envelope(
         &self,
@@ -150,6 +165,7 @@ impl ReplicaHost {
         envelope: Envelope,
         attachment: Bytes,
     ) {
+        trace_message("recv", sender, &envelope.message);
         handle.truncation_count.raise_count(envelope.truncation_count);
         self.context.observe_peer_time(sender, envelope.cluster_time);
         if let (Message::BarrierReply(reply), Some(time)) = (&envelope.message, envelope.clock_reading) {

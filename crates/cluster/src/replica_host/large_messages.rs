@@ -116,6 +116,7 @@ impl ReplicaHost {
         message: Message,
         attachment: Bytes,
     ) {
+        super::frames::trace_message("send", self.context.node_id, &message);
         let message = if !is_large_message(&message) {
             let header = self.encode_envelope(handle, epoch, message, Bytes::new());
             QueuedMessage::Small(Frame { header, attachment })

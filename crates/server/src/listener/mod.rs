@@ -52,12 +52,22 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 pub(crate) async fn accept_connections(server: Arc<Server>, listener: TcpListener) {
+    let port = u32::from(listener.local_addr().unwrap().port());
     loop {
         let permit = server.connections.acquire_permit().await;
         match listener.accept().await {
-            Ok((stream, _)) => {
+            Ok((stream, address)) => {
+                let key = u32::from(address.port()) << 16 | port;
+                refquorum_types::trace!("accept {key}");
                 let registration = server.connections.register_connection(permit);
-                let exchange = serve_socket(server.clone(), registration.state.clone(), stream).boxed();
+                let mut exchange = serve_socket(server.clone(), registration.state.clone(), stream).boxed();
+                let exchange = poll_fn(move |context| {
+                    refquorum_types::trace::CONNECTION_KEY.set(if crate::connection::get_executor_kind().is_reader { 0 } else { key });
+                    let poll = exchange.poll_unpin(context);
+                    refquorum_types::trace::CONNECTION_KEY.set(0);
+                    poll
+                })
+                .boxed();
                 spawn_connection(server.clone(), registration, exchange);
             }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}

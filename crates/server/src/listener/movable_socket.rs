@@ -42,7 +42,9 @@ impl AsyncRead for MovableSocket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.get_stream()?.poll_read(context, buffer)
+        let poll = self.get_stream()?.poll_read(context, buffer);
+        if poll.is_ready() { refquorum_types::trace::record_step("read"); }
+        poll
     }
 }
 
@@ -52,6 +54,7 @@ impl AsyncWrite for MovableSocket {
         context: &mut Context<'_>,
         data: &[u8],
     ) -> Poll<io::Result<usize>> {
+        refquorum_types::trace::record_step("write");
         self.get_stream()?.poll_write(context, data)
     }
 
@@ -60,6 +63,7 @@ impl AsyncWrite for MovableSocket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        refquorum_types::trace::record_step("write");
         let mut joined = ArrayVec::<u8, MAX_JOINED_SIZE>::new();
         match slices.iter().all(|slice| joined.try_extend_from_slice(slice).is_ok()) {
             true => self.get_stream()?.poll_write(context, &joined),

@@ -81,8 +81,11 @@ impl FrameWriter {
         header.encode_into(self.seed, frame);
         frame[payload_end..].fill(0);
         simulate_disk_latency();
+        refquorum_types::trace!("log_write 0");
         tail.segment.file.write_all_at(frame, tail.offset)?;
+        refquorum_types::trace!("log_flush 0");
         tail.segment.file.sync_data()?;
+        refquorum_types::trace!("log_end 0");
         simulate_disk_latency();
         tail.offset += frame.len() as u64;
         self.ring.current_offset.store(tail.offset, Ordering::Relaxed);

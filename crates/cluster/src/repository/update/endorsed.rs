@@ -88,6 +88,7 @@ impl Update<'_> {
         else {
             return Ok(false);
         };
+        refquorum_types::trace::record_step("validated");
         counters.stage_durations.record_stage(PushStage::Validation, started_at);
         let Some(permit) = repository.admit_without_lock(self.size, self.compute_max_growth()).await? else {
             return Ok(false);

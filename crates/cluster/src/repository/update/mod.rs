@@ -177,6 +177,7 @@ impl Repository {
         is_atomic: bool,
         pack: Option<PackData>,
     ) -> Result<Vec<Result<(), RefError>>> {
+        refquorum_types::trace::record_step("update");
         self.repositories.context.check_load()?;
         let mut update = Update::new(self, writer, updates, commands, is_atomic)?;
         update.local_guard = local_guard;
