@@ -40,6 +40,7 @@ pub fn run_node(config_file: &Path) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(if std::env::var("EXPERIMENTS").is_ok_and(|letters| letters.contains('w')) { 2 } else { config.worker_threads })
         .thread_name("worker")
+        .on_thread_start(refquorum_cluster::raise_worker_priority)
         .enable_all()
         .build()?;
     let result = runtime.block_on(async {

@@ -78,3 +78,9 @@ pub use repository::{
 pub use tables::registers::catalog::MutableSettings;
 pub use tables::registers::protected_refs::ProtectedRefs;
 pub use tables::registers::receipts::{Receipt, RequestDigest};
+
+pub fn raise_worker_priority() {
+    if refquorum_types::trace::has_experiment('n') {
+        refquorum_storage::set_thread_priority(refquorum_storage::ThreadPriority::High);
+    }
+}

@@ -117,6 +117,14 @@ impl ReplicaHost {
         attachment: Bytes,
     ) {
         super::frames::trace_message("send", self.context.node_id, &message);
+        let mut peers = smallvec::SmallVec::<[NodeId; 5]>::from(peers);
+        if refquorum_types::trace::has_experiment('o') && peers.len() > 1 {
+            peers.sort_by_key(|peer| self.context.transport.get_round_trip(*peer).unwrap_or(Duration::MAX));
+            if peers.len() > 2 && !matches!(message, Message::Endorsements(_)) {
+                peers[..3].rotate_left(1);
+            }
+        }
+        let peers = &peers[..];
         let message = if !is_large_message(&message) {
             let header = self.encode_envelope(handle, epoch, message, Bytes::new());
             QueuedMessage::Small(Frame { header, attachment })
