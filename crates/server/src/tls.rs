@@ -32,6 +32,7 @@ impl TlsAcceptor {
         socket: S,
     ) -> io::Result<TlsStream<S>> {
         let handshake = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        crate::connection::wake_idle_worker().await;
         let find_config = |name: &NamedGroup| self.0.iter().find(|(group, _)| group == name);
         let entry =
             handshake.client_hello().named_groups().and_then(|names| names.iter().find_map(find_config));

@@ -6,6 +6,7 @@ mod keepalive;
 mod peer_network;
 mod runtimes;
 mod system;
+mod thread_limit;
 mod vm_generation;
 
 use std::io::{self, BufRead, Write};

@@ -159,3 +159,16 @@ mod tests {
         }
     }
 }
+
+/// Wakes an idle worker, which polls the sockets while this one computes.
+pub(crate) async fn wake_idle_worker() {
+    let mut has_yielded = !refquorum_types::trace::has_experiment('e');
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return std::task::Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        std::task::Poll::Pending
+    })
+    .await
+}

@@ -298,6 +298,7 @@ async fn apply_commands(
         }
         writer.is_import =
             call.claims.is_admin() && request.push_options.iter().any(|option| option[..] == *b"import");
+        crate::connection::wake_idle_worker().await;
         repository.update_refs(&writer, &updates, is_atomic, pack).await?
     };
     let pending_results = results.iter_mut().filter(|result| result.is_ok());
