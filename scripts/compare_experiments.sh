@@ -10,11 +10,11 @@ D=$(mktemp -d); S=$(get_steal); export EXPERIMENTS=$variant
 timeout -k 5 60 $B dev up --dir $D/c --base-port 0 $([[ $variant == *S* ]] && echo --tls) >$D/log 2>&1 & P=$!
 timeout 15 sh -c "until grep -q 'are running' $D/log; do sleep .1; done"
 timeout 45 $B bench --dir $D/c ${LOAD:---duration 6s --warm-up 2s} >$D/out 2>&1 & Q=$!
-[[ $variant == *P* ]] && sleep ${PROFILE_DELAY:-6} && perf record -o $D/perf -e cpu-clock -F 1500 -p $(list_processes $P | paste -sd,) -- sleep 3 >/dev/null 2>&1
+[[ $variant == *P* ]] && sleep 2 && perf record -o $D/perf -e cpu-clock -F 500 -p $(list_processes $P | paste -sd,) -- tail --pid=$Q -f /dev/null >/dev/null 2>&1
 wait $Q; R=$?; kill $P; wait $P
 echo -n "$variant:"
 awk '/^push_post +all/&&ENVIRON["EXPERIMENTS"]~/L/{printf " %s/s",$4} /^== summary/{s=1} s&&/requests, [0-9]+ misses/&&/^(push_of|ref_read)/{m+=$(NF-1)} /^push_up_to_64_kb near|^ref_read near/{printf " %s/%s",$6,$4} /^CPU:/{printf " m%d c%s",m,$6} /^wrong answers: [1-9]|^[Ee]rror/{print}' $D/out
 echo " r$R s$(($(get_steal)-S))"
 [[ $variant == *T* ]] && python3 scripts/push_timeline.py $D/trace 2>&1 | tail -3
-[[ $variant == *P* ]] && perf report -i $D/perf --comm ${PROFILED_THREAD:-worker} --percentage relative --sort sym --stdio 2>/dev/null | awk '/%/&&!/^#/{n=split($3,a,"::");printf "%.1f %s, ",$1,substr(a[n],1,26)}' | cut -c1-1200
+[[ $variant == *P* ]] && perf report -i $D/perf --comm ${PROFILED_THREAD:-worker} --percentage relative --sort sym --stdio 2>/dev/null | awk '/%/&&!/^#/{p=$1;sub(/^[^]]*] /,"");gsub(/<[^<>]*>$/,"");sub(/ +-.*$/,"");n=split($0,a,"::");printf "%.1f %s.%s, ",p,substr(a[n-1],1,9),substr(a[n],1,20)}' | cut -c1-1500
 rm -rf $D ); done
