@@ -74,6 +74,49 @@ fn restores_ambiguous_names_replace_refs_and_the_size_limit() {
     assert_eq!(remote.send_get(EAST_1, "").expect_json(200)["max_stored_size"], Value::Null);
 }
 
+/// Fails for a new setting of the API until it has a value here, and the export and the restore carry that.
+#[test]
+fn exports_and_restores_every_setting() {
+    let (cluster, directory, name) = (TestCluster::get_shared(), create_directory(), "every-setting/a");
+    let values = json!({
+        "allow_fsck_errors": true, "default_branch": "trunk", "max_stored_size": 1 << 30,
+        "protected_refs": ["refs/tags/*"], "read_only": true,
+    });
+    let api: Value = serde_json::from_str(include_str!("../../docs/openapi.json")).unwrap();
+    let schemas = &api["components"]["schemas"];
+    let property_lists = [
+        &schemas["UpdateRepositoryRequest"]["properties"],
+        &schemas["SettingsDescription"]["allOf"][1]["properties"],
+    ];
+    for field in property_lists.into_iter().flat_map(|properties| properties.as_object().unwrap().keys()) {
+        // An export fails a repository with a `transfer_state`.
+        let is_exempt = ["old_settings_version", "transfer_state"].contains(&field.as_str());
+        assert!(is_exempt || values.get(field).is_some(), "the setting {field} has no test value");
+    }
+    let remote = cluster.open_remote(name);
+    let create_command = |line| create_repo_command(&cluster, &directory, line);
+    create_distinct_repository(&cluster, name);
+    expect_success(&mut create_command("export . every-setting"));
+    for (field, value) in values.as_object().unwrap() {
+        remote.call_api(EAST_1, "PATCH", "", &json!({field: value})).expect_status(200);
+        assert_contains(&expect_success(&mut create_command("export . every-setting")), "exported");
+    }
+    let assert_values = || {
+        let description = remote.send_get(WEST_1, "").expect_json(200);
+        for (field, value) in values.as_object().unwrap() {
+            assert_eq!(description[field], *value, "field={field}");
+        }
+    };
+    restore_refs(&cluster, &directory, name);
+    assert_values();
+
+    restore_with_options(&cluster, &directory, name, &["--generation=1"]);
+    let mut restore = create_command("restore . every-setting/a --generation=2");
+    assert_contains(&expect_failure(&mut restore), "only the export has allow_fsck_errors");
+    expect_success(&mut create_command("restore . --overwrite"));
+    assert_values();
+}
+
 #[test]
 fn keeps_the_export_of_a_repository_whose_name_is_used_again() {
     let (cluster, directory, name) = (TestCluster::get_shared(), create_directory(), "reused/a");

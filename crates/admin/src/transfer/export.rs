@@ -18,6 +18,7 @@ use super::generation::{Chain, FORMAT_VERSION, Manifest, compute_refs_checksum, 
 use super::generation_store::{GenerationStore, StoreWriter};
 use super::git::{GitCommand, RefListing};
 use super::marker::check_transfer_finished;
+use super::recorded_settings::RecordedSettings;
 use super::revocations::export_revocations;
 use super::shard::Shard;
 use crate::bulk::{Outcome, Selection};
@@ -128,8 +129,7 @@ impl PreviousExport {
         self.has_id(description)
             && manifest.name.as_deref() == Some(name.as_str())
             && manifest.settings == description.settings
-            && manifest.max_stored_size == description.max_stored_size
-            && manifest.write_rules.clone().unwrap_or_default() == description.write_rules.clone().unwrap_or_default()
+            && manifest.recorded_settings.matches_description(description)
             && self.refs == *refs
             && !self.chain.get_last().has_unlisted_bundle
             // A generation without a parent has only what its refs reach.
@@ -270,8 +270,7 @@ impl Export<'_> {
                 name: Some(self.name.to_string()),
                 id: Some(description.id.clone()),
                 settings: description.settings.clone(),
-                max_stored_size: description.max_stored_size,
-                write_rules: description.write_rules.clone(),
+                recorded_settings: RecordedSettings::from_description(description),
                 erasure_version: description.erasure_version.clone(),
                 completed_at: time.latest,
                 earliest_completed_at: time.earliest,

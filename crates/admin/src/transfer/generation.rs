@@ -15,7 +15,8 @@ use xxhash_rust::xxh3::Xxh3;
 use super::bundle::{parse_ref_line, read_bundle_header};
 use super::clock::rfc3339;
 use super::git::GitCommand;
-use crate::client::{RefMap, RepositorySettings, WriteRules};
+use super::recorded_settings::RecordedSettings;
+use crate::client::{RefMap, RepositorySettings};
 
 /// A reader ignores unknown fields of the manifest, so one that it must obey needs a new version.
 pub(super) const FORMAT_VERSION: u32 = 1;
@@ -81,9 +82,8 @@ pub(super) struct Manifest {
     pub id: Option<String>,
     #[serde(flatten)]
     pub settings: RepositorySettings,
-    pub max_stored_size: Option<u64>,
-    /// `None` for an export of a release up to 0.6.0.
-    pub write_rules: Option<WriteRules>,
+    #[serde(flatten)]
+    pub recorded_settings: RecordedSettings,
     /// Read before the refs.
     pub erasure_version: Option<String>,
     /// By the later of the exporting machine's clock and the cluster's.

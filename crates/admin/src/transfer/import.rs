@@ -14,10 +14,11 @@ use super::git::{GitCommand, Head, RefListing, UNKNOWN_BRANCH, list_source, list
 use super::marker::{TransferMarker, check_transfer_finished};
 use super::omissions::{describe_lfs_omission, describe_ref_omissions};
 use super::push::{Push, is_fsck_rejection, is_push_retryable};
+use super::recorded_settings::RecordedSettings;
 use super::source::{Source, parse_source_list};
 use super::upload::{Upload, is_staging_ref};
 use crate::bulk::Outcome;
-use crate::client::{Client, RefMap, RepositorySettings, WriteRules};
+use crate::client::{Client, RefMap, RepositorySettings};
 use crate::output::Output;
 use crate::repository::parse_object_format;
 
@@ -54,10 +55,8 @@ pub(super) struct Import<'a> {
     pub name: &'a RepositoryName,
     pub destination: &'a DestinationArguments,
     pub bar: &'a ProgressBar,
-    /// The `max_stored_size` that the repository gets after its refs. `None` leaves it unchanged.
-    pub recorded_limit: Option<Option<u64>>,
-    /// Like `recorded_limit`.
-    pub recorded_rules: Option<&'a WriteRules>,
+    /// The settings that the repository gets after its refs. `None` leaves them unchanged.
+    pub recorded_settings: Option<&'a RecordedSettings>,
 }
 
 pub(crate) fn import_repositories(
@@ -77,8 +76,7 @@ pub(crate) fn import_repositories(
         &entries,
         |(name, _)| name,
         |(name, source), bar| {
-            Import { client, name, destination, bar, recorded_limit: None, recorded_rules: None }
-                .import_source(source)
+            Import { client, name, destination, bar, recorded_settings: None }.import_source(source)
         },
     )
 }
@@ -124,10 +122,7 @@ impl Import<'_> {
     ) -> Result<bool> {
         let has_settings = self.client.find_description(self.name)?.is_some_and(|existing| {
             is_expected(&existing.settings)
-                && self.recorded_limit.is_none_or(|limit| limit == existing.max_stored_size)
-                && self
-                    .recorded_rules
-                    .is_none_or(|rules| *rules == existing.write_rules.clone().unwrap_or_default())
+                && self.recorded_settings.is_none_or(|recorded| recorded.is_restored(&existing))
                 && check_transfer_finished(&existing).is_ok()
         });
         Ok(has_settings && *refs == self.client.list_refs(self.name)?)
@@ -154,13 +149,12 @@ impl Import<'_> {
         settings: &RepositorySettings,
         refs: &RefMap,
     ) -> Result<Outcome> {
-        let Self { client, name, bar, recorded_limit, recorded_rules, .. } = *self;
+        let Self { client, name, bar, recorded_settings, .. } = *self;
         let marker = TransferMarker {
             client,
             name,
             settings,
-            recorded_limit,
-            recorded_rules,
+            recorded_settings,
             overwrite: self.destination.overwrite,
         };
         let is_created = self.prepare_destination(&marker)?;

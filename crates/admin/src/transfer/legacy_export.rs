@@ -11,6 +11,7 @@ use refquorum_config::read_text;
 use serde::Deserialize;
 
 use super::generation::{FORMAT_VERSION, FileEntry, Generation, Manifest};
+use super::recorded_settings::RecordedSettings;
 use crate::client::RepositorySettings;
 
 /// Has one export directory per repository whose name another one had taken. It is not a valid owner.
@@ -76,8 +77,7 @@ impl<'a> LegacyExport<'a> {
             name,
             id,
             settings,
-            max_stored_size,
-            write_rules: None,
+            recorded_settings: RecordedSettings { max_stored_size, ..RecordedSettings::default() },
             erasure_version: None,
             completed_at,
             earliest_completed_at: completed_at,

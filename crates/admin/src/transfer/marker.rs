@@ -5,6 +5,7 @@ use refquorum_types::{RepositoryName, TransferState};
 use serde_json::{Map, Value, json};
 use ureq::http::Method;
 
+use super::recorded_settings::RecordedSettings;
 use super::version_6;
 use crate::client::{Client, RepositoryDescription, RepositorySettings, WriteRules};
 
@@ -22,10 +23,8 @@ pub(super) struct TransferMarker<'a> {
     pub name: &'a RepositoryName,
     /// The settings of the source.
     pub settings: &'a RepositorySettings,
-    /// The `max_stored_size` of the source, if that records one. It is set last, because the objects may exceed it.
-    pub recorded_limit: Option<Option<u64>>,
-    /// The rules of the source, if that records any. They are set together with the limit.
-    pub recorded_rules: Option<&'a WriteRules>,
+    /// The other settings of the source, if that records any.
+    pub recorded_settings: Option<&'a RecordedSettings>,
     pub overwrite: bool,
 }
 
@@ -45,8 +44,11 @@ impl<'a> TransferMarker<'a> {
     }
 
     pub fn create_marked_repository(&self) -> Result<()> {
-        let state =
-            if self.recorded_limit.is_some() { TransferState::Restoring } else { TransferState::Importing };
+        let state = if self.recorded_settings.is_some() {
+            TransferState::Restoring
+        } else {
+            TransferState::Importing
+        };
         let request = json!({
             "default_branch": self.format_default_branch(),
             "object_format": self.settings.object_format,
@@ -63,7 +65,7 @@ impl<'a> TransferMarker<'a> {
     /// Marks an existing repository. Also removes a size limit that the transfer replaces.
     pub fn mark_repository(&self, description: &RepositoryDescription, is_empty: bool) -> Result<()> {
         let request = match description.transfer_state {
-            _ if self.overwrite && self.recorded_limit.is_some() => {
+            _ if self.overwrite && self.recorded_settings.is_some() => {
                 json!({"transfer_state": TransferState::Restoring, "max_stored_size": null})
             }
             None => json!({"transfer_state": TransferState::Importing}),
@@ -80,6 +82,14 @@ impl<'a> TransferMarker<'a> {
     /// Atomically sets the remaining settings and removes the mark. Returns whether that has changed anything.
     pub fn finish_transfer(&self) -> Result<bool> {
         let (description, mut request) = (self.read_description()?, Map::new());
+        let (recorded_limit, recorded_rules, needs_fsck_errors) = match self.recorded_settings {
+            Some(RecordedSettings { max_stored_size, write_rules, allow_fsck_errors }) => (
+                Some(*max_stored_size),
+                write_rules.as_ref(),
+                *allow_fsck_errors && !description.allow_fsck_errors,
+            ),
+            None => (None, None, false),
+        };
         let limit = description.max_stored_size;
         let is_limit_pending = (description.transfer_state == Some(TransferState::Restoring)
             && limit.is_none())
@@ -87,17 +97,21 @@ impl<'a> TransferMarker<'a> {
         let may_set_limit = self.overwrite || is_limit_pending;
         // An import that takes over from an unfinished restore leaves the repository without a limit.
         let new_limit =
-            self.recorded_limit.or(is_limit_pending.then_some(None)).filter(|new_limit| *new_limit != limit);
+            recorded_limit.or(is_limit_pending.then_some(None)).filter(|new_limit| *new_limit != limit);
         if let Some(new_limit) = new_limit.filter(|_| may_set_limit) {
             request.insert("max_stored_size".into(), json!(new_limit));
         }
         let rules = description.write_rules.clone().unwrap_or_default();
         let is_restoring = description.transfer_state == Some(TransferState::Restoring) || is_limit_pending;
         let may_set_rules = self.overwrite || (is_restoring && rules == WriteRules::default());
-        let new_rules = self.recorded_rules.filter(|new_rules| **new_rules != rules);
+        let new_rules = recorded_rules.filter(|new_rules| **new_rules != rules);
         if let Some(WriteRules { protected_refs, read_only }) = new_rules.filter(|_| may_set_rules) {
             request.insert("protected_refs".into(), json!(protected_refs));
             request.insert("read_only".into(), json!(read_only));
+        }
+        let may_allow_fsck_errors = self.overwrite || is_restoring;
+        if needs_fsck_errors && may_allow_fsck_errors {
+            request.insert("allow_fsck_errors".into(), true.into());
         }
         if version_6::find_marker_branch(&description.settings.default_branch).is_some() {
             request.insert("default_branch".into(), self.format_default_branch().into());
@@ -116,6 +130,10 @@ impl<'a> TransferMarker<'a> {
         ensure!(
             new_rules.is_none() || may_set_rules,
             "the refs are restored, but protected_refs or read_only differs from the export: pass --overwrite to replace them"
+        );
+        ensure!(
+            !needs_fsck_errors || may_allow_fsck_errors,
+            "the refs are restored, but only the export has allow_fsck_errors: pass --overwrite to set it"
         );
         Ok(has_changes)
     }

@@ -14,6 +14,7 @@ mod marker;
 mod omissions;
 pub(crate) mod prune;
 mod push;
+mod recorded_settings;
 pub(crate) mod restore;
 mod revocations;
 mod shard;

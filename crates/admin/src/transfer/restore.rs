@@ -90,9 +90,8 @@ pub(crate) fn restore_repositories(
         has_generation.store(true, Ordering::Relaxed);
         let chain = store.read_chain(number)?;
         let manifest = &chain.get_last().manifest;
-        let recorded_limit = manifest.id.is_some().then_some(manifest.max_stored_size);
-        let recorded_rules = manifest.write_rules.as_ref();
-        restore_chain(&Import { client, name, destination, bar, recorded_limit, recorded_rules }, &chain)
+        let recorded_settings = manifest.id.is_some().then_some(&manifest.recorded_settings);
+        restore_chain(&Import { client, name, destination, bar, recorded_settings }, &chain)
     };
     let parallelism = &destination.transfer.parallelism;
     parallelism.process_repositories(output, &names, |entry| &entry.name, restore_repository)?;

@@ -50,8 +50,9 @@ pub(super) fn mark_repository(
     is_empty: bool,
 ) -> Result<()> {
     let is_unused = is_empty && description.max_stored_size.is_none();
-    let may_set_limit =
-        marker.recorded_limit.is_some_and(|limit| marker.overwrite || (is_unused && limit.is_none()));
+    let may_set_limit = marker
+        .recorded_settings
+        .is_some_and(|recorded| marker.overwrite || (is_unused && recorded.max_stored_size.is_none()));
     if may_set_limit && !is_limit_pending(description) {
         marker.client.set_size_limit(marker.name, Some(MARKER_LIMIT))?;
     }

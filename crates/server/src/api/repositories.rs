@@ -67,13 +67,22 @@ struct SettingsDescription {
 
 impl SettingsDescription {
     fn new(summary: RepositorySummary, settings: MutableSettings) -> Self {
+        // The pattern is exhaustive, because an export carries only the settings that are described.
+        let MutableSettings {
+            max_stored_size,
+            default_branch: _,
+            transfer_state,
+            allow_fsck_errors,
+            protected_refs,
+            read_only,
+        } = settings;
         Self {
             summary,
-            max_stored_size: settings.max_stored_size,
-            transfer_state: settings.transfer_state,
-            allow_fsck_errors: settings.allow_fsck_errors,
-            protected_refs: settings.protected_refs.list_patterns().iter().map(ToString::to_string).collect(),
-            read_only: settings.read_only,
+            max_stored_size,
+            transfer_state,
+            allow_fsck_errors,
+            protected_refs: protected_refs.list_patterns().iter().map(ToString::to_string).collect(),
+            read_only,
         }
     }
 }

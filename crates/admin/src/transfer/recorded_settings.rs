@@ -1,0 +1,49 @@
+//! The settings that an export records besides the default branch and the object format.
+//!
+//! Every pattern over them is exhaustive, so a new one does not compile until the export and the restore handle it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::client::{RepositoryDescription, WriteRules};
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct RecordedSettings {
+    /// A restore sets it last, because the objects may exceed it.
+    pub max_stored_size: Option<u64>,
+    /// `None` for an export of a release up to 0.6.0, whose restore leaves the rules unchanged.
+    pub write_rules: Option<WriteRules>,
+    #[serde(default)]
+    pub allow_fsck_errors: bool,
+}
+
+impl RecordedSettings {
+    pub fn from_description(description: &RepositoryDescription) -> Self {
+        let RepositoryDescription {
+            max_stored_size,
+            ref write_rules,
+            allow_fsck_errors,
+            id: _,
+            settings: _,
+            settings_version: _,
+            erasure_version: _,
+            transfer_state: _,
+        } = *description;
+        Self { max_stored_size, write_rules: write_rules.clone(), allow_fsck_errors }
+    }
+
+    /// Returns whether an export of `description` would record the same settings.
+    pub fn matches_description(&self, description: &RepositoryDescription) -> bool {
+        let Self { max_stored_size, write_rules, allow_fsck_errors } = Self::from_description(description);
+        self.max_stored_size == max_stored_size
+            && self.write_rules.clone().unwrap_or_default() == write_rules.unwrap_or_default()
+            && self.allow_fsck_errors == allow_fsck_errors
+    }
+
+    /// Returns whether a restore has nothing to change in `description`. Nothing clears `allow_fsck_errors`.
+    pub fn is_restored(&self, description: &RepositoryDescription) -> bool {
+        let Self { max_stored_size, write_rules, allow_fsck_errors } = Self::from_description(description);
+        self.max_stored_size == max_stored_size
+            && self.write_rules.as_ref().is_none_or(|rules| *rules == write_rules.unwrap_or_default())
+            && (allow_fsck_errors || !self.allow_fsck_errors)
+    }
+}
