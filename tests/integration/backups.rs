@@ -17,6 +17,9 @@ use crate::transfer::{assert_settings, create_import, wrap_git};
 
 pub type RefMap = BTreeMap<String, String>;
 
+/// A script for [`TestCluster::hook_requests`].
+pub const REJECT_PUSHES: &str = r#"[ "$1" = before:git-receive-pack ] && exit 1"#;
+
 /// Creates a `repo` command whose relative paths resolve against `directory`.
 pub fn create_repo_command(cluster: &TestCluster, directory: impl AsRef<Path>, line: &str) -> Command {
     let mut command = cluster.create_admin_command(&format!("repo {line}"));
@@ -168,7 +171,6 @@ fn export_that_is_killed_at_any_sync_leaves_the_old_or_the_new_repository() {
         let new_refs = cluster.open_remote(name).list_refs(EAST_1);
 
         let mut export = create_export();
-        wrap_git(&mut export, directory.path(), "unset LD_PRELOAD");
         let _library = preload_faults(&mut export, sync_number);
         let is_complete = export.output().unwrap().status.success();
         let actual = restore_refs(&cluster, &directory, name);
@@ -220,13 +222,9 @@ fn exports_repositories_that_are_renamed_or_swapped_during_the_run() {
         ["renames/a", "renames/b", "renames/c"].map(|name| create_distinct_repository(&cluster, name));
     let mut export = create_repo_command(&cluster, &directory, "export . renames --jobs 1");
     // The first bundle is that of `a`. It then swaps its name with `b`, and `c` gets a name that sorts first.
-    let hook = r#"[ "$1" = pack-objects ] && mkdir "$directory/@done" 2>/dev/null && for names in a:t b:a t:b c:0; do
+    let hook = r#"[ "$1" = after:git-upload-pack ] && mkdir "$directory/@done" 2>/dev/null && for names in a:t b:a t:b c:0; do
         "$EXECUTABLE" repo rename "renames/${names%:*}" "renames/${names#*:}" --dir "$CLUSTER" >/dev/null; done"#;
-    wrap_git(
-        export.env("EXECUTABLE", EXECUTABLE).env("CLUSTER", cluster.get_directory()),
-        directory.path(),
-        hook,
-    );
+    cluster.hook_requests(&mut export, directory.path(), hook);
     expect_success(&mut export);
     for (name, expected) in [("renames/a", b_refs), ("renames/b", a_refs), ("renames/0", c_refs)] {
         assert_eq!(restore_refs(&cluster, &directory, name), expected, "name={name}");
@@ -240,14 +238,10 @@ fn exports_a_repository_again_whose_files_a_renamed_one_has_replaced() {
         ["covered/a", "covered/b", "covered/z"].map(|name| create_distinct_repository(&cluster, name));
     let mut export = create_repo_command(&cluster, &directory, "export . covered --jobs 1");
     // Each bundle has its renames. The third is that of `z`, under the name of the first.
-    let hook = r#"[ "$1" = pack-objects ] && for names in $(case $(grep -c '^pack-objects' "$directory/arguments") in
+    let hook = r#"[ "$1" = after:git-upload-pack ] && for names in $(case $(grep -c "$1" "$directory/requests") in
         1) echo z:y;; 2) echo a:old y:a;; 3) echo a:final;; esac); do
         "$EXECUTABLE" repo rename "covered/${names%:*}" "covered/${names#*:}" --dir "$CLUSTER" >/dev/null; done"#;
-    wrap_git(
-        export.env("EXECUTABLE", EXECUTABLE).env("CLUSTER", cluster.get_directory()),
-        directory.path(),
-        hook,
-    );
+    cluster.hook_requests(&mut export, directory.path(), hook);
     expect_success(&mut export);
     for (name, expected) in [("covered/old", a_refs), ("covered/final", z_refs)] {
         assert_eq!(restore_refs(&cluster, &directory, name), expected, "name={name}");
@@ -422,7 +416,7 @@ fn interrupted_restore_resumes_with_the_limit_and_an_ambiguous_default_branch() 
     // The first run fails at its push, and the test completes that push.
     let mut restore = create_repo_command(&cluster, &directory, "restore .");
     let hook_directory = create_directory();
-    wrap_git(&mut restore, hook_directory.path(), "[ \"$1\" = pack-objects ] && exit 1");
+    cluster.hook_requests(&mut restore, hook_directory.path(), REJECT_PUSHES);
     expect_failure(&mut restore);
     let clone = GitRepository::clone_remote(&["--mirror", bundle.to_str().unwrap()]);
     clone.run_git(&["push", &remote.get_url(EAST_1), "refs/heads/main:refs/heads/main"]);
@@ -501,14 +495,12 @@ fn source_url_may_have_a_token_as_its_user_name() {
 
 /// The revocation has the effect of an expiry during a long transfer.
 #[test]
-fn exports_a_repository_whose_clone_outlasts_its_token() {
+fn exports_a_repository_whose_fetch_outlasts_its_token() {
     let (cluster, directory) = (TestCluster::get_shared(), create_directory());
     let expected_refs = create_distinct_repository(&cluster, "outlasted/a");
     let mut export = create_repo_command(&cluster, &directory, "export . outlasted/a");
-    let hook = r#"[ "$1" = clone ] && { PATH=$REAL_PATH git "$@" &&
-        env | sed -n 's/^GIT_CONFIG_VALUE_.*Bearer //p' | "$EXECUTABLE" token revoke --dir "$CLUSTER" >&2; exit; }"#;
-    export.env("EXECUTABLE", EXECUTABLE).env("CLUSTER", cluster.get_directory());
-    wrap_git(&mut export, directory.path(), hook);
+    let hook = r#"[ "$1" = after:git-upload-pack ] && { echo "$token" | "$EXECUTABLE" token revoke --dir "$CLUSTER"; exit; }"#;
+    cluster.hook_requests(&mut export, directory.path(), hook);
     expect_success(&mut export);
     assert_eq!(restore_refs(&cluster, &directory, "outlasted/a"), expected_refs);
 }
@@ -516,14 +508,14 @@ fn exports_a_repository_whose_clone_outlasts_its_token() {
 /// Starts an export of `name` that stops before it writes the bundle, until the file `resume` exists in `directory`.
 fn spawn_suspended_export(cluster: &TestCluster, directory: &Path, name: &str) -> Child {
     let mut export = create_repo_command(cluster, directory, &format!("export backup {name} --work-dir ."));
-    let hook = r#"case "$*" in pack-objects*)
+    let hook = r#"case "$1" in after:git-upload-pack)
         touch "$directory/suspended"
         while [ -e "$directory/suspended" ] && [ ! -e "$directory/resume" ]; do sleep 0.05; done
         [ -e "$directory/resume" ] || exit 1
     esac"#;
-    wrap_git(&mut export, directory, hook);
+    cluster.hook_requests(&mut export, directory, hook);
     let process = export.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-    wait_until("the export has its clone", || directory.join("suspended").exists());
+    wait_until("the export waits for its pack", || directory.join("suspended").exists());
     process
 }
 
@@ -584,7 +576,7 @@ fn export_keeps_the_files_of_an_unfinished_restore() {
     cluster.run_admin("repo delete unfinished/a");
     let (mut restore, hook_directory) =
         (create_repo_command(&cluster, &directory, "restore ."), create_directory());
-    wrap_git(&mut restore, hook_directory.path(), "[ \"$1\" = pack-objects ] && exit 1");
+    cluster.hook_requests(&mut restore, hook_directory.path(), REJECT_PUSHES);
     expect_failure(&mut restore);
     assert_contains(&expect_failure(&mut export), "restore of this repository has not finished");
     let mut new_export = create_repo_command(&cluster, &hook_directory, "export new unfinished");
@@ -672,17 +664,17 @@ fn export_keeps_the_files_of_an_unfinished_overwriting_restore() {
 }
 
 #[test]
-fn export_detects_an_overwriting_restore_that_starts_before_its_clone() {
+fn export_detects_an_overwriting_restore_that_starts_before_its_listing() {
     let (cluster, directory, name) = (TestCluster::get_shared(), create_directory(), "concurrent-restore/a");
     let expected = export_and_replace_branch(&cluster, directory.path(), name);
     let (mut export, hook_directory) =
         (create_repo_command(&cluster, &directory, "export . concurrent-restore"), create_directory());
-    let hook = r#"case " $* " in *" clone "*) mkdir "$directory/first" && touch "$directory/paused";; esac
+    let hook = r#"case "$1" in before:refs) mkdir "$directory/first" && touch "$directory/paused";; esac
         while [ -e "$directory/paused" ]; do sleep 0.05; done"#;
-    wrap_git(&mut export, hook_directory.path(), hook);
+    cluster.hook_requests(&mut export, hook_directory.path(), hook);
     let export = std::thread::spawn(move || expect_failure(&mut export));
     let pause_file = hook_directory.path().join("paused");
-    wait_until("the export starts its clone", || pause_file.exists());
+    wait_until("the export lists the refs", || pause_file.exists());
     interrupt_overwriting_restore(&cluster, directory.path(), name);
     fs::remove_file(pause_file).unwrap();
     assert_contains(&export.join().unwrap(), "has not finished");
@@ -698,7 +690,7 @@ fn export_keeps_the_files_of_an_unfinished_restore_into_an_empty_repository() {
     cluster.run_admin("repo delete precreated/a");
     cluster.run_admin("repo create precreated/a");
     let (mut restore, hook_directory) = (create_command("restore ."), create_directory());
-    wrap_git(&mut restore, hook_directory.path(), "[ \"$1\" = pack-objects ] && exit 1");
+    cluster.hook_requests(&mut restore, hook_directory.path(), REJECT_PUSHES);
     expect_failure(&mut restore);
     assert_contains(&expect_failure(&mut create_command("export . precreated")), "has not finished");
     expect_success(&mut create_command("restore ."));
@@ -715,7 +707,7 @@ fn failed_restore_of_a_deleted_branch_keeps_the_limit() {
     expect_success(&mut create_repo_command(&cluster, &directory, &format!("export . {}", remote.name)));
     remote.update_refs(EAST_1, &[(branch, Some(&oid), None)]).expect_status(200);
     let mut restore = create_repo_command(&cluster, &directory, "restore .");
-    wrap_git(&mut restore, hook_directory.path(), "[ \"$1\" = pack-objects ] && exit 1");
+    cluster.hook_requests(&mut restore, hook_directory.path(), REJECT_PUSHES);
     expect_failure(&mut restore);
     assert_eq!(remote.send_get(EAST_1, "").expect_json(200)["max_stored_size"], 1 << 20);
 }
@@ -930,8 +922,8 @@ fn restore_does_not_mix_its_generation_with_one_that_an_export_adds() {
     fs::rename(find_newest_generation(&directory, name), directory.path().join("@added")).unwrap();
     cluster.run_admin("repo delete mixed/a");
     let mut restore = create_repo_command(&cluster, &directory, "restore .");
-    let hook = r#"[ "$1" = init ] && mv "$directory/@added" "$directory/mixed/a@generations/00000002""#;
-    wrap_git(&mut restore, directory.path(), hook);
+    let hook = r#"[ "$1" = before:a ] && mv "$directory/@added" "$directory/mixed/a@generations/00000002""#;
+    cluster.hook_requests(&mut restore, directory.path(), hook);
     expect_success(&mut restore);
     assert_eq!(remote.list_refs(EAST_1), first_refs);
     assert_settings(&cluster, name, ["main", "sha1"]);
@@ -946,8 +938,8 @@ fn restore_fails_without_a_change_if_its_generation_is_deleted() {
     expect_success(&mut create_repo_command(&cluster, &directory, &format!("export . {name}")));
     cluster.run_admin(&format!("repo delete {name}"));
     let mut restore = create_repo_command(&cluster, &directory, "restore .");
-    let hook = format!(r#"[ "$1" = init ] && rm -r "$directory/{name}@generations/00000001""#);
-    wrap_git(&mut restore, directory.path(), &hook);
+    let hook = format!(r#"[ "$1" = before:a ] && rm -r "$directory/{name}@generations/00000001""#);
+    cluster.hook_requests(&mut restore, directory.path(), &hook);
     assert_contains(&expect_failure(&mut restore), "00000001/0.bundle");
     cluster.open_remote(name).send_get(EAST_1, "").expect_status(404);
 }

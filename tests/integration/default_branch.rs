@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use crate::export_generations::{find_newest_generation, read_manifest};
 use crate::harness::*;
-use crate::transfer::{assert_settings, create_import, wrap_git};
+use crate::transfer::{assert_settings, create_import};
 
 #[test]
 fn every_node_uses_a_changed_default_branch() {
@@ -74,13 +74,12 @@ fn export_has_the_default_branch_of_its_refs() {
     expect_success(&mut create_import(&cluster, "switched/a", local.get_path()));
     local.run_git(&["branch", "--move", "trunk"]);
     let mut export = cluster.create_admin_command("repo export . switched/a");
-    let hook = r#"[ "$1" = clone ] && mkdir "$directory/@done" 2>/dev/null &&
-        env -i PATH="$REAL_PATH" "$EXECUTABLE" repo import switched/a "$SOURCE" --overwrite --dir "$CLUSTER" >/dev/null"#;
-    export
-        .env("EXECUTABLE", EXECUTABLE)
-        .env("CLUSTER", cluster.get_directory())
-        .env("SOURCE", local.get_path());
-    wrap_git(export.current_dir(&directory), directory.path(), hook);
+    let hook = format!(
+        r#"[ "$1" = before:refs ] && mkdir "$directory/@done" &&
+        "$EXECUTABLE" repo import switched/a '{}' --overwrite --dir "$CLUSTER""#,
+        local.get_path().display()
+    );
+    cluster.hook_requests(export.current_dir(&directory), directory.path(), &hook);
     expect_success(&mut export);
     assert_settings(&cluster, "switched/a", ["trunk", "sha1"]);
     assert_eq!(read_manifest(&find_newest_generation(&directory, "switched/a"))["default_branch"], "trunk");

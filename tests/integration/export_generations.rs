@@ -12,7 +12,7 @@ use tempfile::TempDir;
 
 use crate::backups::{RefMap, create_repo_command};
 use crate::harness::*;
-use crate::transfer::{assert_settings, wrap_git};
+use crate::transfer::assert_settings;
 
 const YEAR_SECONDS: i64 = 365 * 24 * 3600;
 
@@ -81,8 +81,7 @@ impl<'a> Backup<'a> {
 
     /// Returns whether the command has succeeded. With `fatal_sync_number` 0, it is not killed.
     fn run_with_faults(&self, line: &str, clock_offset_seconds: i64, fatal_sync_number: i64) -> bool {
-        let (mut command, hook_directory) = (self.create_command(line), create_directory());
-        wrap_git(&mut command, hook_directory.path(), "unset LD_PRELOAD");
+        let mut command = self.create_command(line);
         let (fault_file, _library) = preload_faults(&mut command, fatal_sync_number);
         fault_file.write_all_at(&clock_offset_seconds.to_ne_bytes(), 0).unwrap();
         command.output().unwrap().status.success()
@@ -196,6 +195,78 @@ fn restores_every_incremental_generation_by_time_and_with_stock_git() {
             let mut restore = backup.create_command(&format!("restore . --at {time}"));
             assert_contains(&expect_failure(&mut restore), "no generation was complete");
         }
+    }
+}
+
+/// The hook replaces each pack by a valid one that lacks an object, or has another.
+#[test]
+fn export_publishes_no_generation_with_a_missing_or_an_unreachable_object() {
+    let cluster = TestCluster::get_shared();
+    let (backup, hook_directory) = (Backup::new(&cluster), create_directory());
+    let unreachable_oid = backup.local.run_git_with_input(&["hash-object", "-w", "--stdin"], b"secret");
+    let export_objects = |revisions: &[&str], extra_line: &[u8]| {
+        let mut oids = revisions
+            .iter()
+            .map(|name| backup.local.resolve_revision(name) + "\n")
+            .collect::<String>()
+            .into_bytes();
+        oids.extend(extra_line);
+        let pack = backup.local.run_git_with_input(&["pack-objects", "--stdout", "--quiet"], &oids);
+        let head =
+            format!("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n000dpackfile\n{:04x}\x01", pack.len() + 5);
+        fs::write(hook_directory.path().join("replacement"), [head.as_bytes(), &pack, b"0000"].concat())
+            .unwrap();
+        let mut export = backup.create_command("export . NAME");
+        // A failed attempt is repeated, and then gets the correct pack.
+        let hook = r#"[ "$1" = after:git-upload-pack ] && mv "$directory/replacement" "$directory/response""#;
+        cluster.hook_requests(&mut export, hook_directory.path(), hook);
+        expect_success(&mut export);
+        let requests = fs::read_to_string(hook_directory.path().join("requests")).unwrap();
+        fs::remove_file(hook_directory.path().join("requests")).unwrap();
+        let generation = find_newest_generation(&backup.directory, &backup.remote.name);
+        assert_eq!(restore_with_stock_git(&generation), backup.local.list_refs());
+        requests.matches("after:git-upload-pack").count()
+    };
+    let all_revisions = ["main", "main^{tree}", "main:file"];
+    backup.push_commit(10);
+    assert_eq!(export_objects(&all_revisions, &unreachable_oid), 2);
+    backup.push_commit(10);
+    assert_eq!(export_objects(&all_revisions, b""), 1);
+    for revisions in [&all_revisions[..2], &all_revisions[1..]] {
+        backup.push_commit(10);
+        assert_eq!(export_objects(revisions, b""), 2, "revisions={revisions:?}");
+    }
+    assert_eq!(backup.list_parents(), json!([null, 1, null, null]));
+}
+
+#[test]
+fn restore_omits_the_unreachable_objects_of_a_chain_and_opens_few_files() {
+    let cluster = TestCluster::get_shared();
+    let backup = Backup::new(&cluster);
+    backup.export_commit(10);
+    let secret_commit = backup.local.commit_file("secret", generate_random_bytes(1000));
+    let secret_oids = [backup.local.resolve_revision("main:secret"), secret_commit];
+    backup.export_commit(10);
+    backup.local.run_git(&["reset", "--hard", "main~2"]);
+    (0..14).for_each(|_| _ = backup.export_commit(10));
+    assert_eq!(backup.list_parents()[15], 15);
+    // These refs need a second push.
+    let oid = backup.local.resolve_revision("main~");
+    let names: Vec<_> = (0..5000).map(|index| format!("refs/a/{index}")).collect();
+    let updates: Vec<_> = names.iter().map(|name| (&**name, None, Some(&*oid))).collect();
+    backup.remote.update_refs(EAST_1, &updates).expect_status(200);
+    let expected = backup.remote.list_refs(EAST_1);
+    backup.run_command("export . NAME");
+    backup.run_command("delete NAME");
+    let restore = backup.create_command("restore .");
+    let mut shell = Command::new("sh");
+    shell.args(["-c", r#"ulimit -n 16 && exec "$@""#, "restore", EXECUTABLE]).args(restore.get_args());
+    expect_success(shell.current_dir(&backup.directory));
+    assert!(backup.remote.list_refs(WEST_1) == expected);
+    let (clone, url) = (GitRepository::create_empty(), backup.remote.get_url(EAST_1));
+    clone.run_git(&["fetch", &url, "main"]);
+    for oid in secret_oids {
+        assert_contains(&expect_failure(&mut clone.create_command(&["fetch", &url, &oid])), "not our ref");
     }
 }
 

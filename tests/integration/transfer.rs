@@ -159,8 +159,7 @@ fn restores_an_export_into_a_new_cluster() {
     push_refs();
     assert_eq!(export_all().matches("unchanged").count(), 2);
     assert_contains(&expect_failure(&mut create_command(&cluster, "repo export backup a/typo")), "not_found");
-    let arguments = fs::read_to_string(directory.path().join("arguments")).unwrap();
-    assert!(arguments.contains("/a/history.git") && !arguments.contains(&cluster.description.admin_token));
+    assert!(!directory.path().join("arguments").exists(), "an export runs no Git command");
     let sha256_refs = cluster.open_remote("b/sha256").list_refs(EAST_1);
     drop(cluster);
     let generation = find_newest_generation(directory.path().join("backup"), "a/history");

@@ -5,15 +5,15 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 
-use crate::backups::{create_distinct_repository, create_repo_command};
+use crate::backups::{REJECT_PUSHES, create_distinct_repository, create_repo_command};
 use crate::export_generations::list_generations;
 use crate::harness::*;
 use crate::transfer::{create_import, wrap_git};
 
-fn fail_first_push(mut command: Command) {
+fn fail_first_push(cluster: &TestCluster, mut command: Command) {
     let directory = create_directory();
-    wrap_git(&mut command, directory.path(), "[ \"$1\" = pack-objects ] && exit 1");
-    assert_contains(&expect_failure(&mut command), "git pack-objects failed");
+    cluster.hook_requests(&mut command, directory.path(), REJECT_PUSHES);
+    assert_contains(&expect_failure(&mut command), "the hook has refused");
 }
 
 #[track_caller]
@@ -32,7 +32,7 @@ fn unfinished_import_is_not_exported_even_after_a_rename_and_an_undeletion() {
     let (cluster, directory, local) =
         (TestCluster::get_shared(), create_directory(), GitRepository::create_empty());
     local.commit_file("file", "1");
-    fail_first_push(create_import(&cluster, "marked/old", local.get_path()));
+    fail_first_push(&cluster, create_import(&cluster, "marked/old", local.get_path()));
     assert_export_fails(&cluster, &directory, "marked/old");
     for line in ["rename marked/old marked/a", "delete marked/a", "undelete marked/a"] {
         cluster.run_admin(&format!("repo {line}"));
@@ -45,7 +45,7 @@ fn unfinished_import_is_not_exported_even_after_a_rename_and_an_undeletion() {
     expect_success(&mut export);
 
     local.run_git(&["branch", "topic"]);
-    fail_first_push(create_import(&cluster, "marked/a", local.get_path()));
+    fail_first_push(&cluster, create_import(&cluster, "marked/a", local.get_path()));
     assert_export_fails(&cluster, &directory, "marked/a");
     cluster.run_admin("repo update marked/a --clear-transfer-state");
     assert_contains(&expect_success(&mut export), "unchanged");
@@ -60,7 +60,7 @@ fn unfinished_restore_into_a_repository_with_another_limit_is_not_exported() {
     {
         expect_success(&mut create_repo_command(&cluster, &directory, &format!("{command} {name}{options}")));
     }
-    fail_first_push(create_repo_command(&cluster, &directory, "restore ."));
+    fail_first_push(&cluster, create_repo_command(&cluster, &directory, "restore ."));
     assert_eq!(read_settings(&cluster.open_remote(name)), json!(["main", 1_000_000, "importing"]));
     assert_export_fails(&cluster, &directory, name);
     assert_eq!(list_generations(&directory, name).len(), 1);
@@ -107,7 +107,7 @@ fn cluster_of_version_6_rejects_transfer_state_and_uses_the_markers() {
         if line.ends_with("--overwrite") {
             cluster.run_admin("repo create released/a");
         }
-        fail_first_push(create_command(line));
+        fail_first_push(&cluster, create_command(line));
         assert_eq!(read_settings(&remote), marks);
         assert_export_fails(&cluster, &directory, name);
         expect_success(&mut create_command("restore ."));

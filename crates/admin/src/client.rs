@@ -1,9 +1,9 @@
 //! Calls the JSON API, and repeats a request on the next URL when that is safe.
 
 mod idempotency;
+pub(crate) mod streaming;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -135,7 +135,6 @@ pub(crate) struct Client {
     agent: Agent,
     pub urls: Vec<String>,
     pub token: String,
-    pub ca_file: Option<PathBuf>,
     /// Signs the API requests. Only the destructive commands that work without a majority need that.
     pub token_keys: Option<TokenKeys>,
     /// Indexes `urls`. It stays on a URL until a request to it fails.
@@ -145,12 +144,11 @@ pub(crate) struct Client {
 }
 
 impl Client {
-    pub fn new(agent: Agent, urls: Vec<String>, token: String, ca_file: Option<PathBuf>) -> Self {
+    pub fn new(agent: Agent, urls: Vec<String>, token: String) -> Self {
         Self {
             agent,
             urls,
             token,
-            ca_file,
             token_keys: None,
             current_url_index: Arc::default(),
             accepts_idempotency_keys: OnceLock::new(),
@@ -165,7 +163,7 @@ impl Client {
         }
         let request = serde_json::json!({"repository": name, "ttl_seconds": ttl.as_secs()});
         let IssuedToken { token } = self.call_api(Method::POST, "tokens", &request)?;
-        let reader = Self::new(self.agent.clone(), self.urls.clone(), token, self.ca_file.clone());
+        let reader = Self::new(self.agent.clone(), self.urls.clone(), token);
         Ok(Self { current_url_index: self.current_url_index.clone(), ..reader })
     }
 
@@ -408,8 +406,7 @@ mod tests {
 
     #[test]
     fn only_a_failed_connection_attempt_is_a_refusal() {
-        let client =
-            Client::new(refquorum_client::create_agent(None).unwrap(), Vec::new(), "token".into(), None);
+        let client = Client::new(refquorum_client::create_agent(None).unwrap(), Vec::new(), "token".into());
         let is_refusal = |url: &str| {
             let (request, body) = (Request::post(url), SendBody::from_owned_reader(UnreachableReader));
             let error = client.exchange_bytes(url, request, body, None).unwrap_err();
@@ -435,8 +432,7 @@ mod tests {
                 drop(stream.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\n7"));
             }
         });
-        let client =
-            Client::new(refquorum_client::create_agent(None).unwrap(), urls.into(), "token".into(), None);
+        let client = Client::new(refquorum_client::create_agent(None).unwrap(), urls.into(), "token".into());
         assert_eq!(client.get_slow_json::<u8>("", first_timeout).unwrap(), 7);
     }
 }

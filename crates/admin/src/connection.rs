@@ -54,8 +54,8 @@ impl ConnectionArguments {
             (None, None) => describe_dev_cluster(Path::new(DEFAULT_DEV_DIRECTORY))
                 .context("no cluster is selected: pass --url or --dir, or set REFQUORUM_URL")?,
         };
-        let ca_file = self.ca_file.or(dev_ca_file).map(std::path::absolute).transpose()?;
-        let mut client = Client::new(create_agent(ca_file.as_deref())?, urls, token, ca_file);
+        let ca_file = self.ca_file.or(dev_ca_file);
+        let mut client = Client::new(create_agent(ca_file.as_deref())?, urls, token);
         client.token_keys =
             self.token_key_file.map(|path| TokenKeys::load_file(&path)).transpose()?.or(dev_keys);
         Ok(client)

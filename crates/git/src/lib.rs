@@ -23,6 +23,7 @@ mod memory_source;
 pub mod merge;
 pub mod object;
 pub mod pack;
+mod pack_chain;
 mod pack_overlay;
 pub mod packed;
 pub mod pkt_line;
@@ -58,6 +59,7 @@ pub use memory::{MemoryBudget, Reservation, ShortagePolicy, compute_max_deltifie
 pub use memory_source::MemorySource;
 pub use object::{Object, hash_object};
 pub use pack::PackWriter;
+pub use pack_chain::{PackChain, PackChainBuilder};
 pub use pack_overlay::IndexedPackOverlay;
 pub use reachability::{MarkSet, ReachableSet};
 pub use reader::{MAX_BUFFERED_OBJECT_SIZE, ObjectReader};

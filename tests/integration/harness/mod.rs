@@ -12,6 +12,7 @@ pub mod pack;
 mod preload;
 mod process;
 mod remote;
+mod request_hook;
 mod socket;
 
 use std::process::{Command, Output};

@@ -3,16 +3,15 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Seek, SeekFrom, Write};
+use std::io::{BufRead, BufReader, Seek, SeekFrom};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use indicatif::ProgressBar;
 use refquorum_types::ObjectFormat;
 
+use super::fetch::Fetch;
 use super::generation::FileEntry;
-use super::git::{GitCommand, format_revisions};
-use crate::client::{RefMap, RepositorySettings};
+use crate::client::RefMap;
 
 const BUNDLE_FILE: &str = "0.bundle";
 
@@ -40,45 +39,43 @@ pub(super) fn read_bundle_header(mut bundle: &File) -> Result<RefMap> {
     Ok(refs)
 }
 
-/// The objects that `refs` reach in `clone`, except the history of `exported_oids`.
+/// The refs that differ from `parent_refs`, with the objects that `fetch` returns for them.
 pub(super) struct BundleContents<'a> {
-    pub clone: &'a Path,
-    pub settings: &'a RepositorySettings,
+    pub fetch: Fetch<'a>,
+    /// Without `refs/heads/`.
+    pub default_branch: &'a str,
     pub refs: &'a RefMap,
     pub parent_refs: &'a RefMap,
-    pub exported_oids: &'a BTreeSet<String>,
 }
 
 impl BundleContents<'_> {
     /// Writes no file if no ref has a new value.
-    pub fn write_bundle(&self, directory: &Path, bar: &ProgressBar) -> Result<Option<FileEntry>> {
+    pub fn write_bundle(&self, directory: &Path) -> Result<Option<FileEntry>> {
         let changed_refs: Vec<_> =
             self.refs.iter().filter(|(name, oid)| self.parent_refs.get(*name) != Some(oid)).collect();
         if changed_refs.is_empty() {
             return Ok(None);
         }
-        let mut header = String::from(match self.settings.object_format {
+        let mut header = String::from(match self.fetch.object_format {
             ObjectFormat::Sha1 => "# v2 git bundle\n",
             ObjectFormat::Sha256 => "# v3 git bundle\n@object-format=sha256\n",
         });
-        let new_oids = changed_refs.iter().map(|(_, oid)| oid.as_str());
-        let revisions = format_revisions(self.clone, new_oids, self.exported_oids.iter(), bar)?;
-        let command = GitCommand::new("rev-list", &["--boundary", "--stdin"]).with_repository(self.clone);
-        let commits = command.with_input(revisions.clone())?.read_text(bar)?;
-        // A boundary commit has the syntax of a prerequisite.
-        header.extend(commits.lines().filter(|line| line.starts_with('-')).map(|line| format!("{line} \n")));
-        for (name, oid) in changed_refs {
+        // The header precedes the pack, so it cannot list the exact boundary. The manifest's `parent` is authoritative.
+        let default_ref = format!("refs/heads/{}", self.default_branch);
+        let names = changed_refs.iter().map(|(name, _)| *name).chain([&default_ref]);
+        let branches = names.filter(|name| name.starts_with("refs/heads/"));
+        let prerequisites: BTreeSet<_> = branches.filter_map(|name| self.parent_refs.get(name)).collect();
+        header.extend(prerequisites.iter().map(|oid| format!("-{oid} \n")));
+        for &(name, oid) in &changed_refs {
             header += &format!("{oid} {name}\n");
-            if name.strip_prefix("refs/heads/") == Some(&self.settings.default_branch) {
+            if *name == default_ref {
                 header += &format!("{oid} HEAD\n");
             }
         }
-        let options = ["--revs", "--thin", "--delta-base-offset", "--stdout", "--all-progress"];
-        let command = GitCommand::new("pack-objects", &options).with_repository(self.clone);
-        let mut pack = command.with_input(revisions)?.write_output(bar)?;
-        let mut bundle = File::create_new(directory.join(BUNDLE_FILE))?;
-        writeln!(bundle, "{header}")?;
-        io::copy(&mut pack, &mut bundle)?;
-        FileEntry::describe_file(directory, BUNDLE_FILE).map(Some)
+        let entry = FileEntry::create_file(directory, BUNDLE_FILE, |output| {
+            writeln!(output, "{header}")?;
+            self.fetch.write_pack(&changed_refs.iter().map(|(_, oid)| *oid).collect(), output)
+        });
+        entry.map(Some)
     }
 }

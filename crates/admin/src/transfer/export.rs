@@ -1,22 +1,23 @@
 //! Adds a generation of each changed repository to an export directory.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use refquorum_types::RepositoryName;
-use tempfile::TempDir;
 
 use super::TransferArguments;
-use super::bundle::{BundleContents, parse_ref_line};
+use super::bundle::BundleContents;
+use super::chain_objects::{ChainObjects, is_verification_failure};
 use super::clock::Clocks;
 use super::export_locks::DirectoryLock;
+use super::fetch::Fetch;
 use super::generation::{Chain, FORMAT_VERSION, Manifest, compute_refs_checksum, write_ref_changes};
 use super::generation_store::{GenerationStore, StoreWriter};
-use super::git::{GitCommand, RefListing};
+use super::git::RefListing;
 use super::marker::check_transfer_finished;
 use super::recorded_settings::RecordedSettings;
 use super::revocations::export_revocations;
@@ -27,8 +28,8 @@ use crate::output::Output;
 use crate::verification::describe_unclonable_refs;
 
 const MAX_LISTING_COUNT: usize = 10;
-/// Covers the requests of one clone. The transfer of its pack may take longer.
-const CLONE_TOKEN_TTL: Duration = Duration::from_hours(6);
+/// Covers the requests of one attempt. The transfer of its pack may take longer.
+const READER_TOKEN_TTL: Duration = Duration::from_hours(6);
 
 #[derive(clap::Args)]
 pub struct ExportArguments {
@@ -137,6 +138,15 @@ impl PreviousExport {
     }
 }
 
+/// Returns whether a generation without a parent may avoid `error`. The request for an increment is larger by its haves.
+fn needs_new_chain(error: &anyhow::Error) -> bool {
+    is_verification_failure(error) || error.to_string().contains(" max_request_size=")
+}
+
+fn is_file_system_failure(error: &anyhow::Error) -> bool {
+    error.is::<std::io::Error>() || matches!(error.downcast_ref(), Some(refquorum_git::Error::Io(_)))
+}
+
 /// The export of the repository that has `name`.
 struct Export<'a> {
     client: &'a Client,
@@ -155,52 +165,50 @@ impl Export<'_> {
         let (newest_name, previous) = (store.read_recorded_name(), self.read_previous_export(&store)?);
         // The requests of an attempt use a token that is bound to one repository, so a rename cannot mix two.
         let export_from_url = |url: &str| {
-            let (reader, description) = self.open_reader()?;
+            let reader = self.client.create_repository_reader(self.name, READER_TOKEN_TTL)?;
+            let description = self.read_description(&reader)?;
             let refs = reader.list_refs(self.name)?;
+            // These errors do not depend on the node, so they are the result of a successful attempt.
+            let result = check_transfer_finished(&description).and_then(|()| {
+                ensure!(
+                    newest_name == *self.name
+                        || previous.as_ref().is_some_and(|previous| previous.has_id(&description)),
+                    "{} is the export of {newest_name}, because the file system ignores letter case: export one of \
+                     them to another directory",
+                    store.directory.display()
+                );
+                Ok(())
+            });
             let is_unchanged =
                 previous.as_ref().is_some_and(|previous| previous.has_state(self.name, &description, &refs));
-            let needs_clone = !is_unchanged && check_transfer_finished(&description).is_ok();
-            let clone = needs_clone.then(|| self.clone_repository(&reader, url)).transpose()?;
-            if clone.is_some() {
-                // The clone may have outlasted the token of `reader`.
-                let (_, current) = self.open_reader()?;
-                ensure!(
-                    current.id == description.id && current.settings == description.settings,
-                    "the repository or its default branch has changed during the clone"
-                );
-                // A restore changes the settings before the refs, and may have finished since the clone read those.
-                ensure!(
-                    current.settings_version == description.settings_version,
-                    "the repository's settings_version has changed during the clone"
-                );
+            if is_unchanged || result.is_err() {
+                return Ok(result.map(|()| (description, refs, None)));
             }
-            Ok((description, refs, clone))
+            self.confirm_description(&reader, &description)?;
+            let write_generation =
+                |parent| self.write_generation(&writer, &reader, url, &description, &refs, parent);
+            let parent = previous.as_ref().filter(|previous| previous.is_extensible(&description));
+            let number = match write_generation(parent) {
+                Err(error) if parent.is_some() && needs_new_chain(&error) => {
+                    self.bar
+                        .suspend(|| eprintln!("the export of {} starts a new chain: {error:#}", self.name));
+                    write_generation(None)
+                }
+                result => result,
+            };
+            Ok(Ok((description, refs, Some(number.context("cannot write the generation")?))))
         };
-        let (description, mut refs, clone) =
-            self.client.run_with_failover(|error| !is_missing_repository(error), export_from_url)?;
-        check_transfer_finished(&description)?;
-        ensure!(
-            newest_name == *self.name
-                || previous.as_ref().is_some_and(|previous| previous.has_id(&description)),
-            "{} is the export of {newest_name}, because the file system ignores letter case: export one of them to \
-             another directory",
-            store.directory.display()
-        );
-        let mut number = previous.as_ref().map_or(0, |previous| previous.chain.get_last().number);
-        if let Some(clone) = &clone {
-            // The clone is one atomic view, which may be later than the listing.
-            refs = self.list_refs(clone.path())?;
-            let parent = previous.filter(|previous| previous.is_extensible(&description));
-            number = self
-                .write_generation(&writer, &description, clone.path(), &refs, parent)
-                .context("cannot write the generation")?;
-        }
+        let is_retryable =
+            |error: &anyhow::Error| !is_missing_repository(error) && !is_file_system_failure(error);
+        let (description, refs, new_number) =
+            self.client.run_with_failover(is_retryable, export_from_url)??;
+        let number = new_number.or(previous.map(|previous| previous.chain.get_last().number)).unwrap_or(0);
         let mut defects = describe_unclonable_refs(self.client, self.name, false)?;
         let invalid_names = RefListing::from_refs(&refs).invalid_names;
         defects.extend(invalid_names.iter().map(|name| format!("{name}: invalid ref name")));
         let outcome = match defects.is_empty() {
             true => {
-                let status = if clone.is_some() { "exported" } else { "unchanged" };
+                let status = if new_number.is_some() { "exported" } else { "unchanged" };
                 Outcome::from_success(status, format!("{} refs, generation {number}", refs.len()))
                     .with_warnings(description.list_warnings())
             }
@@ -212,11 +220,8 @@ impl Export<'_> {
         Ok((description.id, outcome))
     }
 
-    /// Returns a client with a new token for the repository, and the description of that repository.
-    fn open_reader(&self) -> Result<(Client, RepositoryDescription)> {
-        let reader = self.client.create_repository_reader(self.name, CLONE_TOKEN_TTL)?;
-        let description = reader.get_json(&format!("repos/{}", self.name))?;
-        Ok((reader, description))
+    fn read_description(&self, reader: &Client) -> Result<RepositoryDescription> {
+        reader.get_json(&format!("repos/{}", self.name))
     }
 
     /// Returns `None` if the newest generation is damaged, so that the export starts a new chain.
@@ -233,36 +238,47 @@ impl Export<'_> {
         Ok(result.ok())
     }
 
-    /// Includes the refs with names that a cluster no longer accepts.
-    fn list_refs(&self, clone: &Path) -> Result<RefMap> {
-        let command = GitCommand::new("for-each-ref", &["--format=%(objectname) %(refname)"]);
-        command.with_repository(clone).read_text(self.bar)?.lines().map(parse_ref_line).collect()
-    }
-
-    fn clone_repository(&self, reader: &Client, url: &str) -> Result<TempDir> {
-        let directory = self.arguments.transfer.create_clone_directory()?;
-        let command = GitCommand::start_clone().with_cluster_url(reader, &format!("{url}/{}.git", self.name));
-        command.with_argument(directory.path()).run_command(self.bar).map(|_| directory)
+    /// Checks that `description` was valid when the refs were listed.
+    fn confirm_description(&self, reader: &Client, description: &RepositoryDescription) -> Result<()> {
+        let current = self.read_description(reader)?;
+        ensure!(
+            current.id == description.id && current.settings == description.settings,
+            "the repository or its default branch has changed during the listing of its refs"
+        );
+        // A restore changes the settings before the refs, and may have finished since the listing of those.
+        ensure!(
+            current.settings_version == description.settings_version,
+            "the repository's settings_version has changed during the listing of its refs"
+        );
+        Ok(())
     }
 
     /// Returns the number of the new generation.
     fn write_generation(
         &self,
         writer: &StoreWriter,
+        reader: &Client,
+        url: &str,
         description: &RepositoryDescription,
-        clone: &Path,
         refs: &RefMap,
-        parent: Option<PreviousExport>,
+        parent: Option<&PreviousExport>,
     ) -> Result<u64> {
-        let exported_oids =
-            &parent.as_ref().map(|parent| parent.chain.read_exported_oids()).transpose()?.unwrap_or_default();
-        let (parent, parent_refs) =
-            parent.map(|parent| (parent.chain.get_last().number, parent.refs)).unzip();
-        let parent_refs = &parent_refs.unwrap_or_default();
+        let (name, bar, object_format) = (self.name, self.bar, description.settings.object_format);
+        let haves = &parent.map(|parent| parent.chain.read_exported_oids()).transpose()?.unwrap_or_default();
+        let empty_refs = RefMap::new();
+        let parent_refs = parent.map_or(&empty_refs, |parent| &parent.refs);
+        let fetch = Fetch { client: reader, url, name, object_format, haves, bar };
+        let contents =
+            BundleContents { fetch, default_branch: &description.settings.default_branch, refs, parent_refs };
         writer.add_generation(|directory| {
-            let contents =
-                BundleContents { clone, settings: &description.settings, refs, parent_refs, exported_oids };
-            let bundles = contents.write_bundle(directory, self.bar)?.into_iter().collect();
+            let bundle = contents.write_bundle(directory)?;
+            // Without a bundle, every value is one of the parent, whose export has verified it.
+            if let Some(bundle) = &bundle {
+                let old_bundles = parent.into_iter().flat_map(|parent| parent.chain.iterate_bundles());
+                let bundles = old_bundles.chain([(directory, bundle)]).collect();
+                ChainObjects { bundles, object_format, transfer: &self.arguments.transfer, bar }
+                    .verify_objects(refs, parent.is_none())?;
+            }
             let ref_changes = Some(write_ref_changes(directory, parent_refs, refs)?);
             let time = self.clocks.read_time();
             let manifest = Manifest {
@@ -274,11 +290,11 @@ impl Export<'_> {
                 erasure_version: description.erasure_version.clone(),
                 completed_at: time.latest,
                 earliest_completed_at: time.earliest,
-                parent,
+                parent: parent.map(|parent| parent.chain.get_last().number),
                 has_predecessor: !writer.store.list_numbers()?.is_empty(),
                 ref_changes,
                 all_refs_xxh3_128: Some(compute_refs_checksum(refs)),
-                bundles,
+                bundles: Vec::from_iter(bundle),
             };
             manifest.write_file(directory)
         })

@@ -2,19 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{BufRead, BufReader, Seek, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use indicatif::ProgressBar;
 use refquorum_config::read_text;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::bundle::{parse_ref_line, read_bundle_header};
 use super::clock::rfc3339;
-use super::git::GitCommand;
 use super::recorded_settings::RecordedSettings;
 use crate::client::{RefMap, RepositorySettings};
 
@@ -24,7 +22,9 @@ pub(super) const MANIFEST_FILE: &str = "manifest.json";
 const REF_CHANGES_FILE: &str = "refs";
 /// Replaces the oid in a line of `REF_CHANGES_FILE`.
 const DELETED_VALUE: &str = "deleted";
-const READ_BUFFER_SIZE: usize = 1 << 20;
+const BUFFER_SIZE: usize = 1 << 20;
+/// So many `have` lines fit in the default `max_request_size` of a node.
+const MAX_HAVE_COUNT: usize = 400_000;
 const MAX_CHAIN_LENGTH: usize = 256;
 /// The increments of a chain may always have this many bytes, even if its first generation is smaller.
 const MIN_INCREMENT_BUDGET: u64 = 1 << 20;
@@ -39,7 +39,7 @@ pub(super) struct FileEntry {
 }
 
 fn compute_checksum(file: &File) -> Result<String> {
-    let (mut reader, mut hasher) = (BufReader::with_capacity(READ_BUFFER_SIZE, file), Xxh3::new());
+    let (mut reader, mut hasher) = (BufReader::with_capacity(BUFFER_SIZE, file), Xxh3::new());
     while let buffer @ [_, ..] = reader.fill_buf()? {
         hasher.update(buffer);
         let length = buffer.len();
@@ -49,20 +49,48 @@ fn compute_checksum(file: &File) -> Result<String> {
     Ok(format!("{:032x}", hasher.digest128()))
 }
 
+struct HashingWriter {
+    file: File,
+    hasher: Xxh3,
+}
+
+impl Write for HashingWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write(bytes).inspect(|&length| self.hasher.update(&bytes[..length]))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
+
 impl FileEntry {
-    pub fn describe_file(directory: &Path, name: &str) -> Result<Self> {
-        let file = File::open(directory.join(name))?;
-        Ok(Self { name: name.into(), size: file.metadata()?.len(), xxh3_128: Some(compute_checksum(&file)?) })
+    pub fn create_file(
+        directory: &Path,
+        name: &str,
+        write_content: impl FnOnce(&mut dyn Write) -> Result<()>,
+    ) -> Result<Self> {
+        let file = File::create_new(directory.join(name))?;
+        let mut writer = BufWriter::with_capacity(BUFFER_SIZE, HashingWriter { file, hasher: Xxh3::new() });
+        write_content(&mut writer)?;
+        writer.flush()?;
+        let HashingWriter { file, hasher } = writer.get_ref();
+        let xxh3_128 = Some(format!("{:032x}", hasher.digest128()));
+        Ok(Self { name: name.into(), size: file.metadata()?.len(), xxh3_128 })
+    }
+
+    pub fn open_file(&self, directory: &Path) -> Result<File> {
+        ensure!(!self.name.contains('/'), "invalid file name {:?} in {}", self.name, directory.display());
+        let path = directory.join(&self.name);
+        File::open(&path).with_context(|| format!("cannot read {}", path.display()))
     }
 
     /// Verifies the checksum through the returned descriptor, so a replacement of the path cannot bypass it.
     pub fn open_verified(&self, directory: &Path) -> Result<File> {
-        ensure!(!self.name.contains('/'), "invalid file name {:?} in {}", self.name, directory.display());
-        let path = directory.join(&self.name);
-        let describe_failure = || format!("cannot read {}", path.display());
-        let file = File::open(&path).with_context(describe_failure)?;
+        let (file, path) = (self.open_file(directory)?, directory.join(&self.name));
         if let Some(expected) = &self.xxh3_128 {
-            let actual = compute_checksum(&file).with_context(describe_failure)?;
+            let actual =
+                compute_checksum(&file).with_context(|| format!("cannot read {}", path.display()))?;
             ensure!(
                 actual == *expected,
                 "{} is damaged: checksum={actual}, expected {expected}",
@@ -117,8 +145,7 @@ pub(super) fn write_ref_changes(directory: &Path, old_refs: &RefMap, new_refs: &
     let updates = new_refs.iter().filter(|(name, oid)| old_refs.get(*name) != Some(oid));
     let changes = deletions.chain(updates.map(|(name, oid)| (name, oid.as_str())));
     let text: String = changes.map(|(name, value)| format!("{value} {name}\n")).collect();
-    File::create_new(directory.join(REF_CHANGES_FILE))?.write_all(text.as_bytes())?;
-    FileEntry::describe_file(directory, REF_CHANGES_FILE)
+    FileEntry::create_file(directory, REF_CHANGES_FILE, |output| Ok(output.write_all(text.as_bytes())?))
 }
 
 pub(super) fn compute_refs_checksum(refs: &RefMap) -> String {
@@ -202,40 +229,25 @@ impl Chain {
         Ok(refs)
     }
 
-    /// Returns every value that a ref has had in the chain, which has all objects that those reach.
+    /// Returns the newest `MAX_HAVE_COUNT` values that refs have had in the chain, which has all objects that those reach.
     pub fn read_exported_oids(&self) -> Result<BTreeSet<String>> {
         let mut oids = BTreeSet::new();
-        for generation in &self.0 {
-            oids.extend(generation.read_ref_changes()?.into_values().filter(|value| value != DELETED_VALUE));
+        for generation in self.0.iter().rev() {
+            let values = generation.read_ref_changes()?.into_values().filter(|value| value != DELETED_VALUE);
+            oids.extend(values.take(MAX_HAVE_COUNT - oids.len()));
         }
         Ok(oids)
     }
 
-    fn open_bundles(&self) -> impl Iterator<Item = Result<File>> {
+    /// Returns each bundle with its directory.
+    pub fn iterate_bundles(&self) -> impl Iterator<Item = (&Path, &FileEntry)> {
         self.0.iter().flat_map(|generation| {
-            generation.manifest.bundles.iter().map(|entry| entry.open_verified(&generation.directory))
+            generation.manifest.bundles.iter().map(|entry| (&*generation.directory, entry))
         })
     }
 
     pub fn verify_bundles(&self) -> Result<()> {
-        self.open_bundles().try_for_each(|bundle| bundle.map(drop))
-    }
-
-    /// Creates a bare repository in `git_directory`, with the objects of the chain and without refs.
-    pub fn extract_objects(&self, git_directory: &Path, bar: &ProgressBar) -> Result<()> {
-        let object_format = self.get_last().manifest.settings.object_format.as_str();
-        GitCommand::new("init", &["--bare", "--template=", "--object-format", object_format])
-            .with_repository(git_directory)
-            .run_command(bar)?;
-        for bundle in self.open_bundles() {
-            let bundle = bundle?;
-            read_bundle_header(&bundle)?;
-            GitCommand::new("index-pack", &["--stdin", "--fix-thin", "-v"])
-                .with_repository(git_directory)
-                .with_input_file(bundle)
-                .run_command(bar)?;
-        }
-        Ok(())
+        self.iterate_bundles().try_for_each(|(directory, entry)| entry.open_verified(directory).map(drop))
     }
 }
 

@@ -241,7 +241,8 @@ impl StoreWriter<'_> {
         let create_directory =
             |path: &Path| create_shared_directory(&owner_directory, path.file_name().unwrap_or_default());
         create_directory(staging_directory)?;
-        write_files(staging_directory)?;
+        // The caller may try again.
+        write_files(staging_directory).inspect_err(|_| _ = fs::remove_dir_all(staging_directory))?;
         fs::read_dir(staging_directory)?.try_for_each(|entry| sync_path(&entry?.path()))?;
         create_directory(&store.directory)?;
         [staging_directory, &store.owner_directory, store.export_directory]

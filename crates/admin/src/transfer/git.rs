@@ -12,11 +12,10 @@ use indicatif::ProgressBar;
 use refquorum_types::{MAX_REF_NAME_DEPTH, RefName};
 
 use super::source::Source;
-use crate::client::{Client, RefMap};
+use crate::client::RefMap;
+use crate::client::streaming::STALL_TIMEOUT;
 
 const MAX_ERROR_LINE_COUNT: usize = 5;
-/// A transfer fails after this many seconds without a byte. A node sends keepalives while it works.
-const STALL_TIMEOUT_SECONDS: &str = "300";
 /// These would redirect a command to the repository of the caller, such as a hook.
 const REPOSITORY_VARIABLES: [&str; 9] = [
     "GIT_DIR",
@@ -64,7 +63,7 @@ impl GitCommand {
         }
         .with_setting("core.hooksPath", "/dev/null")
         .with_setting("http.lowSpeedLimit", "1")
-        .with_setting("http.lowSpeedTime", STALL_TIMEOUT_SECONDS)
+        .with_setting("http.lowSpeedTime", &STALL_TIMEOUT.as_secs().to_string())
     }
 
     /// Starts a mirror clone, which needs a source and a directory as arguments. It does not copy the objects
@@ -153,21 +152,6 @@ impl GitCommand {
         }
         .with_argument("--")
         .with_argument(url)
-    }
-
-    /// Appends `url`, which is a repository in the client's cluster, as an argument. The operator's configuration could
-    /// replace it by a mirror.
-    pub fn with_cluster_url(mut self, client: &Client, url: &str) -> Self {
-        self.is_isolated = true;
-        self.command.env_remove("GIT_SSL_NO_VERIFY");
-        if let Some(ca_file) = &client.ca_file {
-            self.command.env("GIT_SSL_CAINFO", ca_file);
-        }
-        self.with_authorization(url, &format!("Bearer {}", client.token))
-            .with_setting(&format!("http.{url}.proxy"), "")
-            .with_setting(&format!("http.{url}.sslVerify"), "true")
-            .with_argument("--")
-            .with_argument(url)
     }
 
     /// Returns standard output in a temporary file, and shows Git's progress as the message of `bar`.

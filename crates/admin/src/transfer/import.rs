@@ -13,7 +13,7 @@ use super::fsck::describe_fsck_findings;
 use super::git::{GitCommand, Head, RefListing, UNKNOWN_BRANCH, list_source, list_source_refs};
 use super::marker::{TransferMarker, check_transfer_finished};
 use super::omissions::{describe_lfs_omission, describe_ref_omissions};
-use super::push::{Push, is_fsck_rejection, is_push_retryable};
+use super::push::{ObjectSource, Push, is_fsck_rejection, is_push_retryable};
 use super::recorded_settings::RecordedSettings;
 use super::source::{Source, parse_source_list};
 use super::upload::{Upload, is_staging_ref};
@@ -109,7 +109,7 @@ impl Import<'_> {
         omissions.extend(lfs_omission.context("cannot search for Git LFS pointers")?);
         let warnings = describe_fsck_findings(clone, &listing.refs, self.bar)?;
         Ok(self
-            .import_clone(clone, &settings, &listing.refs)?
+            .import_objects(ObjectSource::Clone(clone), &settings, &listing.refs)?
             .with_omissions(omissions)
             .with_warnings(warnings))
     }
@@ -142,10 +142,10 @@ impl Import<'_> {
         run_clone(&Source::from_path(&link)?)
     }
 
-    /// Makes the repository equal to `settings` and `refs`, whose objects are in `clone`.
-    pub fn import_clone(
+    /// Makes the repository equal to `settings` and `refs`, whose objects are in `source`.
+    pub fn import_objects(
         &self,
-        clone: &Path,
+        source: ObjectSource,
         settings: &RepositorySettings,
         refs: &RefMap,
     ) -> Result<Outcome> {
@@ -169,7 +169,7 @@ impl Import<'_> {
             has_changed |= remote_refs != *refs || description.settings != *settings;
             let remote_default_branch = description.settings.default_branch;
             let default_branch = marker.select_upload_branch(&remote_default_branch);
-            let push = Push { client, url, name, object_format: settings.object_format, clone, bar };
+            let push = Push { client, url, name, object_format: settings.object_format, source, bar };
             Upload { push, remote_refs, remote_default_branch }.upload_refs(refs, default_branch)
         };
         let result = match client.run_with_failover(is_push_retryable, &mut upload_refs) {

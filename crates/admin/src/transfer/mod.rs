@@ -1,9 +1,11 @@
-//! Moves whole repositories into and out of a cluster with the `git` program.
+//! Moves whole repositories into and out of a cluster.
 
 mod bundle;
+mod chain_objects;
 mod clock;
 pub(crate) mod export;
 mod export_locks;
+mod fetch;
 mod fsck;
 mod generation;
 mod generation_store;
@@ -31,7 +33,7 @@ use crate::bulk::Parallelism;
 
 #[derive(clap::Args)]
 struct TransferArguments {
-    /// Holds a temporary clone and a pack per job [default: $TMPDIR, else /tmp]
+    /// Holds up to two copies of a repository per job [default: $TMPDIR, else /tmp]
     #[arg(long = "work-dir", value_name = "DIR")]
     work_directory: Option<PathBuf>,
     #[command(flatten)]
@@ -39,8 +41,12 @@ struct TransferArguments {
 }
 
 impl TransferArguments {
+    fn get_work_directory(&self) -> PathBuf {
+        self.work_directory.clone().unwrap_or_else(std::env::temp_dir)
+    }
+
     fn create_clone_directory(&self) -> Result<TempDir> {
-        let parent = self.work_directory.clone().unwrap_or_else(std::env::temp_dir);
+        let parent = self.get_work_directory();
         TempDir::with_prefix_in("refquorum-", &parent)
             .with_context(|| format!("cannot create a directory in {}", parent.display()))
     }

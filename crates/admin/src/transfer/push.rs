@@ -1,19 +1,22 @@
-//! Sends an atomic push of a pack that `git pack-objects` writes.
+//! Sends an atomic push of an exported pack, or of one that `git pack-objects` writes.
 //!
 //! `git push` over HTTP takes time quadratic in the number of refs; see `journal/import.md`.
 
-use std::io::Read;
+use std::fs::File;
+use std::io::{Read, Seek};
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressStyle};
+use refquorum_git::PackWriter;
 use refquorum_git::pkt_line::{Packet, decode_packet, encode_flush, encode_line, trim_line};
 use refquorum_types::{ObjectFormat, RepositoryName};
 use ureq::SendBody;
 use ureq::http::Request;
 
+use super::chain_objects::ExportedPack;
 use super::git::{GitCommand, format_revisions};
 use crate::client::{Client, RequestError};
 
@@ -83,18 +86,32 @@ pub(super) fn is_fsck_rejection(error: &anyhow::Error) -> bool {
     FSCK_REJECTIONS.iter().any(|text| is_rejected_with(error, text))
 }
 
+/// The objects of an import or a restore.
+#[derive(Clone, Copy)]
+pub(super) enum ObjectSource<'a> {
+    Clone(&'a Path),
+    Pack(&'a ExportedPack<'a>),
+}
+
 pub(super) struct Push<'a> {
     pub client: &'a Client,
     pub url: &'a str,
     pub name: &'a RepositoryName,
     pub object_format: ObjectFormat,
-    pub clone: &'a Path,
+    pub source: ObjectSource<'a>,
     pub bar: &'a ProgressBar,
 }
 
 impl Push<'_> {
-    fn create_command(&self, subcommand: &'static str, options: &[&str]) -> GitCommand {
-        GitCommand::new(subcommand, options).with_repository(self.clone)
+    fn prepare_clone(&self) -> Result<&Path> {
+        match self.source {
+            ObjectSource::Clone(clone) => Ok(clone),
+            ObjectSource::Pack(pack) => pack.extract_objects(self.bar),
+        }
+    }
+
+    fn create_command(&self, subcommand: &'static str, options: &[&str]) -> Result<GitCommand> {
+        Ok(GitCommand::new(subcommand, options).with_repository(self.prepare_clone()?))
     }
 
     /// Returns the lines that select what `updates` reach, except the history of `remote_oids`.
@@ -103,7 +120,12 @@ impl Push<'_> {
         updates: &[RefUpdate],
         remote_oids: impl Iterator<Item = &'a String>,
     ) -> Result<String> {
-        format_revisions(self.clone, updates.iter().map(|update| update.new_oid), remote_oids, self.bar)
+        format_revisions(
+            self.prepare_clone()?,
+            updates.iter().map(|update| update.new_oid),
+            remote_oids,
+            self.bar,
+        )
     }
 
     /// Returns the middle one, in topological order, of the commits which `update` would send, if it would send any.
@@ -112,7 +134,7 @@ impl Push<'_> {
         update: RefUpdate,
         remote_oids: impl Iterator<Item = &'a String>,
     ) -> Result<Option<String>> {
-        let command = self.create_command("rev-list", &["--topo-order", "--stdin"]);
+        let command = self.create_command("rev-list", &["--topo-order", "--stdin"])?;
         let oids = command.with_input(self.format_revisions(&[update], remote_oids)?)?.read_text(self.bar)?;
         Ok(oids.lines().nth(oids.lines().count() / 2).map(String::from))
     }
@@ -130,11 +152,25 @@ impl Push<'_> {
             .create_command(
                 "pack-objects",
                 &[&["--revs", "--stdout", "--all-progress"], delta_options].concat(),
-            )
+            )?
             .with_input(self.format_revisions(updates, remote_oids)?)?
             .write_output(self.bar)?;
+        self.send_file(updates, pack)
+    }
 
-        let (commands, pack_size) = (self.encode_commands(updates), pack.metadata()?.len());
+    /// Applies `updates` with the pack between the position of `file` and its end.
+    pub fn send_file(&self, updates: &[RefUpdate], mut file: File) -> Result<()> {
+        self.send_pack(updates, file.metadata()?.len() - file.stream_position()?, file)
+    }
+
+    /// Applies `updates`, whose objects the repository already has.
+    pub fn send_empty_pack(&self, updates: &[RefUpdate]) -> Result<()> {
+        let pack = PackWriter::new(self.object_format).finish_pack()?;
+        self.send_pack(updates, pack.len() as u64, pack.as_slice())
+    }
+
+    fn send_pack(&self, updates: &[RefUpdate], pack_size: u64, pack: impl Read) -> Result<()> {
+        let commands = self.encode_commands(updates);
         let request = Request::post(format!("{}/{}.git/git-receive-pack", self.url, self.name))
             .header("Content-Type", "application/x-git-receive-pack-request")
             .header("Content-Length", commands.len() as u64 + pack_size);
@@ -240,8 +276,7 @@ mod tests {
         for cluster_version in [6, 7] {
             let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
             let urls = vec![format!("http://{}", listener.local_addr().unwrap())];
-            let client =
-                Client::new(refquorum_client::create_agent(None).unwrap(), urls, "token".into(), None);
+            let client = Client::new(refquorum_client::create_agent(None).unwrap(), urls, "token".into());
             let server = std::thread::spawn(move || {
                 use std::io::{BufRead, BufReader, Write};
                 // The client reads the cluster version before its first write.

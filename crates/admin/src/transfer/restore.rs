@@ -7,14 +7,16 @@ use std::time::SystemTime;
 use anyhow::{Result, ensure};
 use indicatif::ProgressBar;
 
+use super::chain_objects::ChainObjects;
 use super::clock::parse_time;
 use super::generation::Chain;
 use super::generation_store::{ExportedName, GenerationStore, list_exported_names};
 use super::git::RefListing;
 use super::import::{DestinationArguments, Import, build_outcome};
+use super::push::ObjectSource;
 use super::revocations::restore_revocations;
 use crate::bulk::{Outcome, Selection, Selector};
-use crate::client::Client;
+use crate::client::{Client, allow_missing_repository};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -107,9 +109,27 @@ fn restore_chain(import: &Import, chain: &Chain) -> Result<Outcome> {
         chain.verify_bundles()?;
         build_outcome(false, &listing.refs)
     } else {
-        let directory = import.destination.transfer.create_clone_directory()?;
-        chain.extract_objects(directory.path(), import.bar)?;
-        import.import_clone(directory.path(), settings, &listing.refs)?
+        let objects = ChainObjects {
+            bundles: chain.iterate_bundles().collect(),
+            object_format: settings.object_format,
+            transfer: &import.destination.transfer,
+            bar: import.bar,
+        };
+        let remote_refs = allow_missing_repository(import.client.list_refs(import.name))?;
+        if remote_refs.is_none_or(|refs| refs.is_empty()) {
+            // A release up to 0.6.0 wrote no `ref_changes`, and possibly no checksum.
+            let is_exact = chain.0.len() == 1
+                && generation.manifest.ref_changes.is_some()
+                && listing.invalid_names.is_empty();
+            let pack = objects.prepare_pack(&listing.refs, is_exact)?;
+            import.import_objects(ObjectSource::Pack(&pack), settings, &listing.refs)?
+        } else {
+            import.import_objects(
+                ObjectSource::Clone(objects.extract_objects()?.path()),
+                settings,
+                &listing.refs,
+            )?
+        }
     };
     outcome.detail += &format!(", generation {}", generation.number);
     let warnings =

@@ -1,4 +1,4 @@
-//! Makes the refs of a repository equal to those of a clone, in pushes that fit the limits of the cluster.
+//! Makes the refs of a repository equal to those of a source, in pushes that fit the limits of the cluster.
 
 use std::ops::Bound;
 use std::time::{Duration, Instant};
@@ -8,7 +8,7 @@ use refquorum_types::iterate_ancestors;
 use serde_json::{Value, json};
 use ureq::http::Method;
 
-use super::push::{Push, RefUpdate, is_push_too_large, is_rejected_with};
+use super::push::{ObjectSource, Push, RefUpdate, is_push_too_large, is_rejected_with};
 use crate::client::RefMap;
 
 /// The refs in one push or transaction. An interrupted import resumes after its last complete push.
@@ -48,6 +48,11 @@ pub(super) struct Upload<'a> {
 impl Upload<'_> {
     /// Deletes no ref until the repository has all objects of `source_refs`, unless it has no room for new refs.
     pub fn upload_refs(&mut self, source_refs: &RefMap, default_branch: &str) -> Result<()> {
+        match self.push_exported_pack(source_refs) {
+            // The steps below divide the push, or wait for a purge.
+            Err(error) if is_push_too_large(&error) || is_rejected_with(&error, REFS_LIMIT_MESSAGE) => {}
+            result => result?,
+        }
         let (blocked_refs, free_refs): (Vec<_>, Vec<_>) = self
             .list_missing_refs(source_refs)
             .into_iter()
@@ -64,6 +69,23 @@ impl Upload<'_> {
         self.set_default_branch(default_branch)?;
         self.push_remaining_refs(source_refs)?;
         self.delete_staging_refs(source_refs)
+    }
+
+    /// Fills a repository without refs from an exported pack, without Git. The first push has all objects.
+    fn push_exported_pack(&mut self, source_refs: &RefMap) -> Result<()> {
+        let (ObjectSource::Pack(pack), true) = (self.push.source, self.remote_refs.is_empty()) else {
+            return Ok(());
+        };
+        let updates: Vec<_> =
+            source_refs.iter().map(|(name, new_oid)| RefUpdate { name, old_oid: None, new_oid }).collect();
+        for batch in updates.chunks(BATCH_REF_COUNT) {
+            match self.remote_refs.is_empty() {
+                true => self.push.send_file(batch, pack.open_pack()?)?,
+                false => self.push.send_empty_pack(batch)?,
+            }
+            self.remote_refs.extend(batch.iter().map(|update| (update.name.into(), update.new_oid.into())));
+        }
+        Ok(())
     }
 
     /// Deleted refs count towards `max_refs_size` until their purge, which a rejection starts in the background.

@@ -45,6 +45,7 @@ impl fmt::Display for ObjectKind {
 }
 
 /// Computes an oid or a pack checksum from streamed data.
+#[derive(Clone)]
 pub(crate) struct Hasher(gix_hash::Hasher);
 
 impl Hasher {
