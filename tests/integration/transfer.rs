@@ -129,6 +129,47 @@ fn changes_existing_refs_and_omits_invalid_ones_only_on_request() {
 }
 
 #[test]
+fn fast_forwards_an_existing_repository_and_forces_nothing() {
+    let (cluster, local) = (TestCluster::get_shared(), GitRepository::create_empty());
+    let remote = cluster.open_remote("forwarded/a");
+    let mut import = create_import(&cluster, "forwarded/a --fast-forward", local.get_path());
+    let first_oid = local.commit_file("file", "1");
+    for name in ["refs/heads/deleted", "refs/heads/topic", "refs/tags/v1"] {
+        local.run_git(&["update-ref", name, "main"]);
+    }
+    expect_success(&mut import);
+    local.commit_file("file", "2");
+    local.run_git(&["branch", "--move", "deleted", "new"]);
+    assert_contains(
+        &expect_success(&mut import),
+        "kept 1 refs that the source lacks, such as refs/heads/deleted",
+    );
+    let mut expected = local.list_refs();
+    expected.insert("refs/heads/deleted".into(), first_oid);
+    assert_eq!(remote.list_refs(WEST_1), expected);
+    assert_contains(&expect_success(&mut import), "unchanged");
+
+    local.commit_file("file", "3");
+    let cases: [(&[&str], &[&str], _); 3] = [
+        (&["reset", "--hard", "main~2"], &["reset", "--hard", "main@{1}"], "update of refs/heads/main"),
+        (&["tag", "--force", "v1"], &["tag", "--force", "v1", "topic"], "update of refs/tags/v1"),
+        (&["branch", "deleted/child"], &["branch", "-D", "deleted/child"], "refs/heads/deleted conflicts"),
+    ];
+    for (change, reversal, message) in cases {
+        local.run_git(change);
+        assert_contains(&expect_failure(&mut import), message);
+        assert_eq!(remote.list_refs(WEST_1), expected, "change={change:?}");
+        local.run_git(reversal);
+    }
+    // The source lacks this commit.
+    let request = build_file_commit("refs/heads/topic", Some(&expected["refs/heads/topic"]), "remote");
+    expected.insert("refs/heads/topic".into(), remote.create_commit(EAST_1, &request));
+    assert_contains(&expect_failure(&mut import), "update of refs/heads/topic");
+    assert_eq!(remote.list_refs(WEST_1), expected);
+    assert!(remote.send_get(WEST_1, "").expect_json(200)["transfer_state"].is_null());
+}
+
+#[test]
 fn restores_an_export_into_a_new_cluster() {
     let (local, directory) = (GitRepository::create_with_history(60), create_directory());
     let create_command = |cluster: &TestCluster, line: &str| {

@@ -127,7 +127,8 @@ impl Outcome {
 
     pub fn with_warnings(mut self, warnings: Vec<String>) -> Self {
         self.detail.extend(warnings.iter().map(|warning| format!(", warning: {warning}")));
-        Self { warnings, ..self }
+        self.warnings.extend(warnings);
+        self
     }
 }
 

@@ -5,7 +5,7 @@ use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Seek, Write};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
@@ -185,6 +185,15 @@ impl GitCommand {
         let output = self.command.stdout(Stdio::null()).output().context("cannot run git")?;
         ensure!(output.status.code().is_some(), "git {} failed ({})", self.subcommand, output.status);
         Ok(String::from_utf8_lossy(&output.stderr).into_owned())
+    }
+
+    /// Runs a command whose exit code is 0 for true and 1 for false.
+    pub fn test_condition(mut self) -> Result<bool> {
+        self.apply_settings();
+        let Output { status, stderr, .. } = self.command.output().context("cannot run git")?;
+        let message = stderr.trim_ascii().escape_ascii();
+        ensure!(matches!(status.code(), Some(0 | 1)), "git {} failed ({status}): {message}", self.subcommand);
+        Ok(status.success())
     }
 
     pub fn run_command(self, bar: &ProgressBar) -> Result<Vec<u8>> {

@@ -9,6 +9,7 @@ use refquorum_types::RepositoryName;
 use serde_json::json;
 
 use super::TransferArguments;
+use super::fast_forward::merge_refs;
 use super::fsck::describe_fsck_findings;
 use super::git::{GitCommand, Head, RefListing, UNKNOWN_BRANCH, list_source, list_source_refs};
 use super::marker::{TransferMarker, check_transfer_finished};
@@ -32,6 +33,9 @@ pub struct ImportArguments {
     /// A file with one `OWNER/NAME SOURCE` per line. Relative paths resolve against its directory
     #[arg(long = "list", value_name = "FILE", conflicts_with = "name")]
     list_file: Option<PathBuf>,
+    /// Update an existing repository by new refs and fast-forwards, and keep the refs that the source lacks
+    #[arg(long, conflicts_with = "overwrite")]
+    fast_forward: bool,
     #[command(flatten)]
     destination: DestinationArguments,
 }
@@ -57,6 +61,7 @@ pub(super) struct Import<'a> {
     pub bar: &'a ProgressBar,
     /// The settings that the repository gets after its refs. `None` leaves them unchanged.
     pub recorded_settings: Option<&'a RecordedSettings>,
+    pub allows_fast_forwards: bool,
 }
 
 pub(crate) fn import_repositories(
@@ -76,7 +81,15 @@ pub(crate) fn import_repositories(
         &entries,
         |(name, _)| name,
         |(name, source), bar| {
-            Import { client, name, destination, bar, recorded_settings: None }.import_source(source)
+            Import {
+                client,
+                name,
+                destination,
+                bar,
+                recorded_settings: None,
+                allows_fast_forwards: arguments.fast_forward,
+            }
+            .import_source(source)
         },
     )
 }
@@ -158,19 +171,20 @@ impl Import<'_> {
             overwrite: self.destination.overwrite,
         };
         let is_created = self.prepare_destination(&marker)?;
-        let mut has_changed = is_created;
+        let (mut has_changed, mut kept_names) = (is_created, Vec::new());
         let mut upload_refs = |url: &str| {
             let remote_refs = client.list_refs(name)?;
-            self.check_remote_refs(&remote_refs, refs)?;
+            let target_refs = &self.select_target_refs(source, &remote_refs, refs)?;
+            kept_names = target_refs.keys().filter(|name| !refs.contains_key(*name)).cloned().collect();
             let description = marker.read_description()?;
-            if remote_refs != *refs {
+            if remote_refs != *target_refs {
                 marker.mark_repository(&description, remote_refs.is_empty())?;
             }
-            has_changed |= remote_refs != *refs || description.settings != *settings;
+            has_changed |= remote_refs != *target_refs || description.settings != *settings;
             let remote_default_branch = description.settings.default_branch;
             let default_branch = marker.select_upload_branch(&remote_default_branch);
             let push = Push { client, url, name, object_format: settings.object_format, source, bar };
-            Upload { push, remote_refs, remote_default_branch }.upload_refs(refs, default_branch)
+            Upload { push, remote_refs, remote_default_branch }.upload_refs(target_refs, default_branch)
         };
         let result = match client.run_with_failover(is_push_retryable, &mut upload_refs) {
             // The setting adds checks to each later push, so only a repository that needs it gets it.
@@ -188,7 +202,9 @@ impl Import<'_> {
             bail!("{name} differs from the source after the push");
         }
         has_changed |= marker.finish_transfer()?;
-        Ok(build_outcome(has_changed, refs))
+        let warning = (kept_names.first())
+            .map(|name| format!("kept {} refs that the source lacks, such as {name}", kept_names.len()));
+        Ok(build_outcome(has_changed, refs).with_warnings(Vec::from_iter(warning)))
     }
 
     pub fn check_ref_names(&self, listing: &RefListing) -> Result<()> {
@@ -239,15 +255,23 @@ impl Import<'_> {
         Ok(false)
     }
 
-    /// Checks that `remote_refs` are a part of `source_refs`, or that `--overwrite` can make them equal.
-    fn check_remote_refs(&self, remote_refs: &RefMap, source_refs: &RefMap) -> Result<()> {
+    /// Returns the refs that the repository gets. Fails if the options do not permit that change of `remote_refs`.
+    fn select_target_refs(
+        &self,
+        source: ObjectSource,
+        remote_refs: &RefMap,
+        source_refs: &RefMap,
+    ) -> Result<RefMap> {
+        if self.allows_fast_forwards {
+            return merge_refs(source.prepare_clone(self.bar)?, remote_refs, source_refs, self.bar);
+        }
         if let Some(name) = find_difference(remote_refs, source_refs).filter(|_| !self.destination.overwrite)
         {
             bail!(
                 "the repository exists, and its {name} differs from the source: pass --overwrite to replace it"
             );
         }
-        Ok(())
+        Ok(source_refs.clone())
     }
 }
 

@@ -5,6 +5,7 @@ mod chain_objects;
 mod clock;
 pub(crate) mod export;
 mod export_locks;
+mod fast_forward;
 mod fetch;
 mod fsck;
 mod generation;

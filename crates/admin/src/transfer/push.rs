@@ -93,6 +93,15 @@ pub(super) enum ObjectSource<'a> {
     Pack(&'a ExportedPack<'a>),
 }
 
+impl<'a> ObjectSource<'a> {
+    pub fn prepare_clone(self, bar: &ProgressBar) -> Result<&'a Path> {
+        match self {
+            Self::Clone(clone) => Ok(clone),
+            Self::Pack(pack) => pack.extract_objects(bar),
+        }
+    }
+}
+
 pub(super) struct Push<'a> {
     pub client: &'a Client,
     pub url: &'a str,
@@ -103,15 +112,8 @@ pub(super) struct Push<'a> {
 }
 
 impl Push<'_> {
-    fn prepare_clone(&self) -> Result<&Path> {
-        match self.source {
-            ObjectSource::Clone(clone) => Ok(clone),
-            ObjectSource::Pack(pack) => pack.extract_objects(self.bar),
-        }
-    }
-
     fn create_command(&self, subcommand: &'static str, options: &[&str]) -> Result<GitCommand> {
-        Ok(GitCommand::new(subcommand, options).with_repository(self.prepare_clone()?))
+        Ok(GitCommand::new(subcommand, options).with_repository(self.source.prepare_clone(self.bar)?))
     }
 
     /// Returns the lines that select what `updates` reach, except the history of `remote_oids`.
@@ -121,7 +123,7 @@ impl Push<'_> {
         remote_oids: impl Iterator<Item = &'a String>,
     ) -> Result<String> {
         format_revisions(
-            self.prepare_clone()?,
+            self.source.prepare_clone(self.bar)?,
             updates.iter().map(|update| update.new_oid),
             remote_oids,
             self.bar,

@@ -93,7 +93,10 @@ pub(crate) fn restore_repositories(
         let chain = store.read_chain(number)?;
         let manifest = &chain.get_last().manifest;
         let recorded_settings = manifest.id.is_some().then_some(&manifest.recorded_settings);
-        restore_chain(&Import { client, name, destination, bar, recorded_settings }, &chain)
+        restore_chain(
+            &Import { client, name, destination, bar, recorded_settings, allows_fast_forwards: false },
+            &chain,
+        )
     };
     let parallelism = &destination.transfer.parallelism;
     parallelism.process_repositories(output, &names, |entry| &entry.name, restore_repository)?;

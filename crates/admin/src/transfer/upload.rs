@@ -37,6 +37,13 @@ pub(super) fn is_staging_ref(name: &str, oid: &str) -> bool {
     name.strip_prefix(STAGING_PREFIX) == Some(oid)
 }
 
+pub(super) fn has_directory_conflict(refs: &RefMap, name: &str) -> bool {
+    let prefix = format!("{name}/");
+    let mut later_refs = refs.range::<str, _>((Bound::Included(&*prefix), Bound::Unbounded));
+    later_refs.next().is_some_and(|(other, _)| other.starts_with(&prefix))
+        || iterate_ancestors(name).any(|ancestor| refs.contains_key(ancestor))
+}
+
 pub(super) struct Upload<'a> {
     pub push: Push<'a>,
     /// The refs of the repository. Each change of the upload is applied to them.
@@ -56,7 +63,7 @@ impl Upload<'_> {
         let (blocked_refs, free_refs): (Vec<_>, Vec<_>) = self
             .list_missing_refs(source_refs)
             .into_iter()
-            .partition(|(name, _)| self.has_directory_conflict(name));
+            .partition(|(name, _)| has_directory_conflict(&self.remote_refs, name));
         match self
             .push_refs(&free_refs)
             .and_then(|()| self.stage_oids(blocked_refs.iter().map(|(_, oid)| *oid)))
@@ -139,13 +146,6 @@ impl Upload<'_> {
 
     fn list_missing_refs<'a>(&self, source_refs: &'a RefMap) -> Vec<(&'a String, &'a String)> {
         source_refs.iter().filter(|(name, oid)| self.remote_refs.get(*name) != Some(oid)).collect()
-    }
-
-    fn has_directory_conflict(&self, name: &str) -> bool {
-        let prefix = format!("{name}/");
-        let mut later_refs = self.remote_refs.range::<str, _>((Bound::Included(&*prefix), Bound::Unbounded));
-        later_refs.next().is_some_and(|(other, _)| other.starts_with(&prefix))
-            || iterate_ancestors(name).any(|ancestor| self.remote_refs.contains_key(ancestor))
     }
 
     fn stage_oids<'a>(&mut self, oids: impl Iterator<Item = &'a String>) -> Result<()> {
