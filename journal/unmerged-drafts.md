@@ -18,18 +18,6 @@ silent coordinator, ranks proxy targets by load, retries refused reads, logs ant
 A reviewer (a model) read it and found no safety defect, but did not run it on a cluster. The retry has no test. The pacer has no maximum delay, and keeps the
 reservations of requests that it answers locally. Its merge was reverted, so reverting that again restores it.
 
-## Exports without a clone: 280ae9d0
-
-| 6e78c259, MB/s | export | restore |
-| --- | --- | --- |
-| 126 MB of blobs | 64 | 38 |
-| 20,000 commits, 39 MB | 4.9 | 6.5 |
-| 200 repositories, 11 MB | 4.0 | 4.4 |
-
-A second export after 100 commits wrote 211 KB, but cloned everything first. The draft streams an incremental fetch into the bundle, and restores a chain
-as one pack. It is untested. It verifies only the pack checksum, restores unreachable objects, and opens all bundles of a chain at once.
-An export that follows the event feed must not take an empty page for its end.
-
 ## TLS handshakes: 3191b877 and 716fe17f
 
 SHA-384 was the node's largest cryptographic cost. 3191b877 prefers a SHA-256 cipher suite, which by the profile saves at most 0.15 of a push's 2.4 ms, and was not measured.

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Times exports and restores on a local cluster. Usage: measure_backups.sh REFQUORUM [BLOB_MIB] [COMMIT_COUNT] [SMALL_COUNT]
 set -euo pipefail
-binary=$(realpath "$1") blob_mib=${2:-400} commit_count=${3:-20000} small_count=${4:-200}
+binary=$(realpath "$1") blob_mib=${2:-240} commit_count=${3:-10000} small_count=${4:-100}
 directory=$(mktemp -d)
 cd "$directory"
 "$binary" dev up --base-port 0 --tls >cluster.log 2>&1 &
@@ -25,7 +25,7 @@ PYTHON
 }
 
 time_command() {
-  local TIMEFORMAT="$1 %2R s (client CPU %1U+%1S)"
+  local TIMEFORMAT="$1 %2R s"
   shift
   time "$binary" repo "$@" >command.log 2>&1 || { tail -3 command.log; exit 1; }
 }
@@ -34,22 +34,25 @@ add_commits blobs $((blob_mib / 4)) $((1 << 20)) &
 blobs_pid=$!
 add_commits history "$commit_count" 300
 git -C history repack -adfq
+add_commits medium 400 20000
 add_commits small 10 1000
 wait $blobs_pid
 until "$binary" repo list >/dev/null 2>&1; do sleep 0.2; done
-{ echo "blobs/a blobs"; echo "history/a history"; seq -f 'small/%.0f small' "$small_count"; } >sources.txt
-time_command import import --list sources.txt
-for owner in blobs history small; do
+{ echo "blobs/a blobs"; echo "history/a history"; seq -f 'medium/%.0f medium' 8; seq -f 'small/%.0f small' "$small_count"; } >sources.txt
+"$binary" repo import --list sources.txt >/dev/null 2>&1
+for owner in blobs history medium small; do
   time_command "export $owner" export backup $owner
   du -sb backup/$owner
 done
-time_command "unchanged small" export backup small
 add_commits history 100 300
+echo -n "thin pack of Git: "
 printf 'main\n^main~100\n' | git -C history pack-objects --revs --thin --delta-base-offset --no-reuse-delta --stdout -q | wc -c
-time_command "second import" import history/a history --overwrite
+"$binary" repo import history/a history --overwrite >/dev/null 2>&1
 time_command "second export" export backup history
 du -sb backup/history/a@generations/00000002
-for owner in blobs history small; do
+for owner in blobs history medium small; do
   grep "^$owner/" sources.txt | cut -d' ' -f1 | xargs -P8 -n1 "$binary" repo delete >/dev/null 2>&1
   time_command "restore $owner" restore backup $owner
 done
+"$binary" repo delete history/a >/dev/null 2>&1
+time_command "restore history, generation 1" restore backup history/a --generation 1
