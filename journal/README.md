@@ -25,6 +25,7 @@ Each entry records one design decision, with the options that were tried and the
 - [Erasing a leaked secret](erasure.md)
 - [The event feed](event-feed.md)
 - [Exports as chains of immutable generations](export-generations.md)
+- [Exports without a clone, and restores as one pack](streamed-exports.md)
 - [Extensible formats](extensible-formats.md)
 - [Three fresh clocks decide the expiry of a token](fresh-clocks.md)
 - [Coverage-guided fuzzing](fuzzing.md)
