@@ -6,6 +6,7 @@ Each entry records one design decision, with the options that were tried and the
 - [The audit log shares one non-blocking queue with the other log lines](audit-log.md)
 - [The baseline](baseline.md)
 - [The catalog](catalog.md)
+- [Cells](cells.md)
 - [The cost of cleanup and of a replicated push in the storage](cleanup-and-storage-cost.md)
 - [Accepted implies clonable](clonability.md)
 - [Base packs for clones](clone-base-packs.md)
@@ -58,6 +59,7 @@ Each entry records one design decision, with the options that were tried and the
 - [Transfers between replicas](peer-transfer.md)
 - [Performance of earlier versions](performance-of-earlier-versions.md)
 - [Placement](placement.md)
+- [An independent check of the promises of 0.7.0](promise-check-0-7.md)
 - [Checking the guarantees from outside](promise-check.md)
 - [The outcome of a proxied write](proxied-writes.md)
 - [Push capacity of one repository](push-capacity.md)
@@ -65,10 +67,13 @@ Each entry records one design decision, with the options that were tried and the
 - [Small pushes beside clones and large pushes](push-interference.md)
 - [Memory of large and hostile pushes](push-memory.md)
 - [Round trips of a push](push-round-trips.md)
+- [Size filters and unshallow fetches from the segments](range-omissions.md)
 - [Read capacity and overload](read-capacity.md)
 - [Rounds on the reader threads](read-rounds.md)
 - [A complete ref history without work on the push path](ref-history.md)
 - [The speed and feature work that was taken back](refused-speed-work.md)
+- [Limits of repairs, and returning nodes](repair-limits.md)
+- [Returning and slow replicas](replica-selection.md)
 - [Threads around a hot replica](replica-threading.md)
 - [Retention by observed running time](retention-by-running-time.md)
 - [A replica that returns](returning-replicas.md)

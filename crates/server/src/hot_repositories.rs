@@ -14,9 +14,8 @@ use foldhash::HashMap;
 use foldhash::quality::RandomState;
 use parking_lot::Mutex;
 
-/// CPU times of a read, and of a write or a push advertisement with its work on all replicas.
-const READ_COST: Duration = Duration::from_micros(40);
-const WRITE_COST: Duration = Duration::from_micros(800);
+use crate::request_rates::{RepositoryLoad, RequestRates, estimate_cost};
+
 /// A request is sampled with a probability of its cost divided by this.
 const SAMPLE_COST: Duration = Duration::from_micros(1600);
 const WINDOW_LENGTH: Duration = Duration::from_millis(100);
@@ -43,7 +42,9 @@ pub(crate) struct HotRepositories {
 
 struct Window {
     started_at: Instant,
-    sample_counts: HashMap<u64, u32>,
+    /// The repository name and the sample count of each key.
+    samples: HashMap<u64, (Box<str>, u32)>,
+    rates: RequestRates,
     /// The time until which each key is hot.
     hot_ends: BTreeMap<u64, Instant>,
     contention_end: Instant,
@@ -58,7 +59,8 @@ impl HotRepositories {
             hot_keys: Default::default(),
             window: Box::new(Mutex::new(Window {
                 started_at: Instant::now(),
-                sample_counts: HashMap::default(),
+                samples: HashMap::default(),
+                rates: RequestRates::new(Instant::now()),
                 hot_ends: BTreeMap::new(),
                 contention_end: Instant::now(),
             })),
@@ -78,34 +80,45 @@ impl HotRepositories {
         self.contains_key(self.compute_key(name, is_read))
     }
 
-    /// Counts an authorized request to the repository `name`, and returns whether it is hot.
-    pub fn record_request(&self, name: &str, is_read: bool) -> bool {
-        let (key, cost) = (self.compute_key(name, is_read), if is_read { READ_COST } else { WRITE_COST });
-        if rand::random_ratio(cost.subsec_micros(), SAMPLE_COST.subsec_micros()) {
-            self.add_sample(key, Instant::now());
-        }
-        self.contains_key(key)
+    pub fn list_busiest(&self) -> Vec<RepositoryLoad> {
+        let (mut window, now) = (self.window.lock(), Instant::now());
+        self.close_expired_window(&mut window, now);
+        window.rates.list_busiest(|name| self.is_hot(name, true) || self.is_hot(name, false))
     }
 
-    fn add_sample(&self, key: u64, now: Instant) {
+    /// Counts an authorized request to the repository `name`, and returns whether it is hot.
+    pub fn record_request(&self, name: &str, is_read: bool) -> bool {
+        if rand::random_ratio(estimate_cost(is_read).subsec_micros(), SAMPLE_COST.subsec_micros()) {
+            self.add_sample(name, is_read, Instant::now());
+        }
+        self.is_hot(name, is_read)
+    }
+
+    fn add_sample(&self, name: &str, is_read: bool, now: Instant) {
         // The holder of the lock may have been preempted, and a lost sample is harmless.
         let Some(mut window) = self.window.try_lock() else { return };
-        *window.sample_counts.entry(key).or_default() += 1;
+        window.samples.entry(self.compute_key(name, is_read)).or_insert_with(|| (name.into(), 0)).1 += 1;
+        self.close_expired_window(&mut window, now);
+    }
+
+    fn close_expired_window(&self, window: &mut Window, now: Instant) {
         let elapsed = now.saturating_duration_since(window.started_at);
         if elapsed < WINDOW_LENGTH {
             return;
         }
         window.started_at = now;
-        if window.sample_counts.keys().any(|other| other | READ_BIT != key | READ_BIT) {
+        if has_different_items(window.samples.keys().map(|key| key | READ_BIT)) {
             window.contention_end = now + HOLD_TIME;
         }
         let sample_share = SAMPLE_COST.div_duration_f64(elapsed) / self.worker_count as f64;
-        let Window { sample_counts, hot_ends, contention_end, .. } = &mut *window;
-        for (key, count) in sample_counts.drain() {
+        let Window { samples, rates, hot_ends, contention_end, .. } = window;
+        rates.advance_time(now);
+        for (key, (name, count)) in samples.drain() {
             let min_share = if hot_ends.contains_key(&key) { STOP_SHARE } else { START_SHARE };
             if f64::from(count) * sample_share >= min_share {
                 hot_ends.insert(key, now + HOLD_TIME);
             }
+            rates.add_requests(name, key & READ_BIT != 0, SAMPLE_COST * count);
         }
         hot_ends.retain(|_, end| now < *end);
         let has_hot_writes = hot_ends.keys().any(|key| key & READ_BIT == 0);
@@ -113,6 +126,10 @@ impl HotRepositories {
         let mut keys = hot_ends.keys().copied();
         self.hot_keys.iter().for_each(|hot_key| hot_key.store(keys.next().unwrap_or(0), Relaxed));
     }
+}
+
+fn has_different_items<T: PartialEq>(mut items: impl Iterator<Item = T>) -> bool {
+    items.next().is_some_and(|first| items.any(|item| item != first))
 }
 
 #[cfg(test)]
@@ -123,15 +140,14 @@ mod tests {
     fn rates_each_repository_and_kind_of_request_by_its_own_share() {
         let repositories = HotRepositories::new(8, Arc::default());
         let mut now = repositories.window.lock().started_at;
-        let [busy_key, light_key] = ["a/busy", "a/light"].map(|name| repositories.compute_key(name, true));
         // Each step has a number of windows and the samples in each. Eight workers fit 500 samples in a window.
         let steps =
             [(1, 99, false), (1, 101, true), (20, 51, true), (9, 0, true), (1, 49, false), (1, 99, false)];
         for (window_count, sample_count, expected) in steps {
             for _ in 0..window_count {
-                (0..sample_count).for_each(|_| repositories.add_sample(busy_key, now));
+                (0..sample_count).for_each(|_| repositories.add_sample("a/busy", true, now));
                 now += WINDOW_LENGTH;
-                repositories.add_sample(light_key, now);
+                repositories.add_sample("a/light", true, now);
             }
             assert_eq!(repositories.is_hot("a/busy", true), expected, "sample_count={sample_count}");
             assert!(!repositories.is_hot("a/busy", false) && !repositories.is_hot("a/light", true));
@@ -146,9 +162,9 @@ mod tests {
         let steps = [(true, "a/busy", false), (true, "a/light", false), (false, "a/light", true)];
         let later_steps = (1..=10).map(|window_count| (false, "a/busy", window_count < 10));
         for (index, (is_read, name, expected)) in steps.into_iter().chain(later_steps).enumerate() {
-            (0..100).for_each(|_| repositories.add_sample(repositories.compute_key("a/busy", is_read), now));
+            (0..100).for_each(|_| repositories.add_sample("a/busy", is_read, now));
             now += WINDOW_LENGTH;
-            repositories.add_sample(repositories.compute_key(name, true), now);
+            repositories.add_sample(name, true, now);
             assert_eq!(repositories.has_contention.load(Relaxed), expected, "index={index}");
         }
     }
