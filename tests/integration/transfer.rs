@@ -170,6 +170,31 @@ fn fast_forwards_an_existing_repository_and_forces_nothing() {
 }
 
 #[test]
+fn fast_forward_keeps_a_concurrent_push_and_leaves_no_transfer_state() {
+    for (phase, is_success_expected) in [("before", false), ("after", true)] {
+        let (cluster, local, directory) =
+            (TestCluster::get_shared(), GitRepository::create_empty(), create_directory());
+        let remote = cluster.open_remote(&format!("raced-forward/{phase}"));
+        let mut import =
+            create_import(&cluster, &format!("{} --fast-forward", remote.name), local.get_path());
+        local.commit_file("file", "1");
+        expect_success(&mut import);
+        local.commit_file("file", "2");
+        let pushed_oid = local.commit_file("file", "3");
+        local.run_git(&["reset", "--hard", "main~"]);
+        let hook = format!(
+            r#"[ "$1" = {phase}:git-receive-pack ] && git -C '{}' push '{}' {pushed_oid}:refs/heads/main"#,
+            local.get_path().display(),
+            remote.get_url(WEST_1)
+        );
+        cluster.hook_requests(&mut import, directory.path(), &hook);
+        assert_eq!(import.output().unwrap().status.success(), is_success_expected, "phase={phase}");
+        remote.assert_refs(&[("refs/heads/main", &pushed_oid)]);
+        assert!(remote.send_get(WEST_1, "").expect_json(200)["transfer_state"].is_null(), "phase={phase}");
+    }
+}
+
+#[test]
 fn restores_an_export_into_a_new_cluster() {
     let (local, directory) = (GitRepository::create_with_history(60), create_directory());
     let create_command = |cluster: &TestCluster, line: &str| {

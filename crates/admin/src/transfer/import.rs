@@ -177,7 +177,9 @@ impl Import<'_> {
             let target_refs = &self.select_target_refs(source, &remote_refs, refs)?;
             kept_names = target_refs.keys().filter(|name| !refs.contains_key(*name)).cloned().collect();
             let description = marker.read_description()?;
-            if remote_refs != *target_refs {
+            // A partial fast-forward discards nothing. A concurrent push can make every repetition fail, which would
+            // leave the mark, and so stop the exports.
+            if remote_refs != *target_refs && (remote_refs.is_empty() || !self.allows_fast_forwards) {
                 marker.mark_repository(&description, remote_refs.is_empty())?;
             }
             has_changed |= remote_refs != *target_refs || description.settings != *settings;
@@ -198,7 +200,10 @@ impl Import<'_> {
             true => error.context("the new repository stays unfinished until the command is repeated or `repo delete` removes it"),
             false => error,
         })?;
-        if let Some(name) = find_difference(refs, &client.list_refs(name)?) {
+        // After a fast-forward, clients may already have pushed again.
+        if !self.allows_fast_forwards
+            && let Some(name) = find_difference(refs, &client.list_refs(name)?)
+        {
             bail!("{name} differs from the source after the push");
         }
         has_changed |= marker.finish_transfer()?;
