@@ -129,6 +129,72 @@ fn changes_existing_refs_and_omits_invalid_ones_only_on_request() {
 }
 
 #[test]
+fn fast_forwards_an_existing_repository_and_forces_nothing() {
+    let (cluster, local) = (TestCluster::get_shared(), GitRepository::create_empty());
+    let remote = cluster.open_remote("forwarded/a");
+    let mut import = create_import(&cluster, "forwarded/a --fast-forward", local.get_path());
+    let first_oid = local.commit_file("file", "1");
+    for name in ["refs/heads/deleted", "refs/heads/topic", "refs/tags/v1"] {
+        local.run_git(&["update-ref", name, "main"]);
+    }
+    expect_success(&mut import);
+    local.commit_file("file", "2");
+    local.run_git(&["branch", "--move", "deleted", "new"]);
+    assert_contains(
+        &expect_success(&mut import),
+        "kept 1 refs that the source lacks, such as refs/heads/deleted",
+    );
+    let mut expected = local.list_refs();
+    expected.insert("refs/heads/deleted".into(), first_oid);
+    assert_eq!(remote.list_refs(WEST_1), expected);
+    assert_contains(&expect_success(&mut import), "unchanged");
+
+    local.commit_file("file", "3");
+    let cases: [(&[&str], &[&str], _); 3] = [
+        (&["reset", "--hard", "main~2"], &["reset", "--hard", "main@{1}"], "update of refs/heads/main"),
+        (&["tag", "--force", "v1"], &["tag", "--force", "v1", "topic"], "update of refs/tags/v1"),
+        (&["branch", "deleted/child"], &["branch", "-D", "deleted/child"], "refs/heads/deleted conflicts"),
+    ];
+    for (change, reversal, message) in cases {
+        local.run_git(change);
+        assert_contains(&expect_failure(&mut import), message);
+        assert_eq!(remote.list_refs(WEST_1), expected, "change={change:?}");
+        local.run_git(reversal);
+    }
+    // The source lacks this commit.
+    let request = build_file_commit("refs/heads/topic", Some(&expected["refs/heads/topic"]), "remote");
+    expected.insert("refs/heads/topic".into(), remote.create_commit(EAST_1, &request));
+    assert_contains(&expect_failure(&mut import), "update of refs/heads/topic");
+    assert_eq!(remote.list_refs(WEST_1), expected);
+    assert!(remote.send_get(WEST_1, "").expect_json(200)["transfer_state"].is_null());
+}
+
+#[test]
+fn fast_forward_keeps_a_concurrent_push_and_leaves_no_transfer_state() {
+    for (phase, is_success_expected) in [("before", false), ("after", true)] {
+        let (cluster, local, directory) =
+            (TestCluster::get_shared(), GitRepository::create_empty(), create_directory());
+        let remote = cluster.open_remote(&format!("raced-forward/{phase}"));
+        let mut import =
+            create_import(&cluster, &format!("{} --fast-forward", remote.name), local.get_path());
+        local.commit_file("file", "1");
+        expect_success(&mut import);
+        local.commit_file("file", "2");
+        let pushed_oid = local.commit_file("file", "3");
+        local.run_git(&["reset", "--hard", "main~"]);
+        let hook = format!(
+            r#"[ "$1" = {phase}:git-receive-pack ] && git -C '{}' push '{}' {pushed_oid}:refs/heads/main"#,
+            local.get_path().display(),
+            remote.get_url(WEST_1)
+        );
+        cluster.hook_requests(&mut import, directory.path(), &hook);
+        assert_eq!(import.output().unwrap().status.success(), is_success_expected, "phase={phase}");
+        remote.assert_refs(&[("refs/heads/main", &pushed_oid)]);
+        assert!(remote.send_get(WEST_1, "").expect_json(200)["transfer_state"].is_null(), "phase={phase}");
+    }
+}
+
+#[test]
 fn restores_an_export_into_a_new_cluster() {
     let (local, directory) = (GitRepository::create_with_history(60), create_directory());
     let create_command = |cluster: &TestCluster, line: &str| {
@@ -159,8 +225,7 @@ fn restores_an_export_into_a_new_cluster() {
     push_refs();
     assert_eq!(export_all().matches("unchanged").count(), 2);
     assert_contains(&expect_failure(&mut create_command(&cluster, "repo export backup a/typo")), "not_found");
-    let arguments = fs::read_to_string(directory.path().join("arguments")).unwrap();
-    assert!(arguments.contains("/a/history.git") && !arguments.contains(&cluster.description.admin_token));
+    assert!(!directory.path().join("arguments").exists(), "an export runs no Git command");
     let sha256_refs = cluster.open_remote("b/sha256").list_refs(EAST_1);
     drop(cluster);
     let generation = find_newest_generation(directory.path().join("backup"), "a/history");

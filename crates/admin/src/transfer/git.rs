@@ -5,18 +5,17 @@ use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Seek, Write};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use refquorum_types::{MAX_REF_NAME_DEPTH, RefName};
 
 use super::source::Source;
-use crate::client::{Client, RefMap};
+use crate::client::RefMap;
+use crate::client::streaming::STALL_TIMEOUT;
 
 const MAX_ERROR_LINE_COUNT: usize = 5;
-/// A transfer fails after this many seconds without a byte. A node sends keepalives while it works.
-const STALL_TIMEOUT_SECONDS: &str = "300";
 /// These would redirect a command to the repository of the caller, such as a hook.
 const REPOSITORY_VARIABLES: [&str; 9] = [
     "GIT_DIR",
@@ -64,7 +63,7 @@ impl GitCommand {
         }
         .with_setting("core.hooksPath", "/dev/null")
         .with_setting("http.lowSpeedLimit", "1")
-        .with_setting("http.lowSpeedTime", STALL_TIMEOUT_SECONDS)
+        .with_setting("http.lowSpeedTime", &STALL_TIMEOUT.as_secs().to_string())
     }
 
     /// Starts a mirror clone, which needs a source and a directory as arguments. It does not copy the objects
@@ -155,21 +154,6 @@ impl GitCommand {
         .with_argument(url)
     }
 
-    /// Appends `url`, which is a repository in the client's cluster, as an argument. The operator's configuration could
-    /// replace it by a mirror.
-    pub fn with_cluster_url(mut self, client: &Client, url: &str) -> Self {
-        self.is_isolated = true;
-        self.command.env_remove("GIT_SSL_NO_VERIFY");
-        if let Some(ca_file) = &client.ca_file {
-            self.command.env("GIT_SSL_CAINFO", ca_file);
-        }
-        self.with_authorization(url, &format!("Bearer {}", client.token))
-            .with_setting(&format!("http.{url}.proxy"), "")
-            .with_setting(&format!("http.{url}.sslVerify"), "true")
-            .with_argument("--")
-            .with_argument(url)
-    }
-
     /// Returns standard output in a temporary file, and shows Git's progress as the message of `bar`.
     pub fn write_output(mut self, bar: &ProgressBar) -> Result<File> {
         self.apply_settings();
@@ -201,6 +185,15 @@ impl GitCommand {
         let output = self.command.stdout(Stdio::null()).output().context("cannot run git")?;
         ensure!(output.status.code().is_some(), "git {} failed ({})", self.subcommand, output.status);
         Ok(String::from_utf8_lossy(&output.stderr).into_owned())
+    }
+
+    /// Runs a command whose exit code is 0 for true and 1 for false.
+    pub fn test_condition(mut self) -> Result<bool> {
+        self.apply_settings();
+        let Output { status, stderr, .. } = self.command.output().context("cannot run git")?;
+        let message = stderr.trim_ascii().escape_ascii();
+        ensure!(matches!(status.code(), Some(0 | 1)), "git {} failed ({status}): {message}", self.subcommand);
+        Ok(status.success())
     }
 
     pub fn run_command(self, bar: &ProgressBar) -> Result<Vec<u8>> {

@@ -9,15 +9,17 @@ use refquorum_types::RepositoryName;
 use serde_json::json;
 
 use super::TransferArguments;
+use super::fast_forward::merge_refs;
 use super::fsck::describe_fsck_findings;
 use super::git::{GitCommand, Head, RefListing, UNKNOWN_BRANCH, list_source, list_source_refs};
 use super::marker::{TransferMarker, check_transfer_finished};
 use super::omissions::{describe_lfs_omission, describe_ref_omissions};
-use super::push::{Push, is_fsck_rejection, is_push_retryable};
+use super::push::{ObjectSource, Push, is_fsck_rejection, is_push_retryable};
+use super::recorded_settings::RecordedSettings;
 use super::source::{Source, parse_source_list};
 use super::upload::{Upload, is_staging_ref};
 use crate::bulk::Outcome;
-use crate::client::{Client, RefMap, RepositorySettings, WriteRules};
+use crate::client::{Client, RefMap, RepositorySettings};
 use crate::output::Output;
 use crate::repository::parse_object_format;
 
@@ -31,6 +33,9 @@ pub struct ImportArguments {
     /// A file with one `OWNER/NAME SOURCE` per line. Relative paths resolve against its directory
     #[arg(long = "list", value_name = "FILE", conflicts_with = "name")]
     list_file: Option<PathBuf>,
+    /// Update an existing repository by new refs and fast-forwards, and keep the refs that the source lacks
+    #[arg(long, conflicts_with = "overwrite")]
+    fast_forward: bool,
     #[command(flatten)]
     destination: DestinationArguments,
 }
@@ -54,10 +59,9 @@ pub(super) struct Import<'a> {
     pub name: &'a RepositoryName,
     pub destination: &'a DestinationArguments,
     pub bar: &'a ProgressBar,
-    /// The `max_stored_size` that the repository gets after its refs. `None` leaves it unchanged.
-    pub recorded_limit: Option<Option<u64>>,
-    /// Like `recorded_limit`.
-    pub recorded_rules: Option<&'a WriteRules>,
+    /// The settings that the repository gets after its refs. `None` leaves them unchanged.
+    pub recorded_settings: Option<&'a RecordedSettings>,
+    pub allows_fast_forwards: bool,
 }
 
 pub(crate) fn import_repositories(
@@ -77,8 +81,15 @@ pub(crate) fn import_repositories(
         &entries,
         |(name, _)| name,
         |(name, source), bar| {
-            Import { client, name, destination, bar, recorded_limit: None, recorded_rules: None }
-                .import_source(source)
+            Import {
+                client,
+                name,
+                destination,
+                bar,
+                recorded_settings: None,
+                allows_fast_forwards: arguments.fast_forward,
+            }
+            .import_source(source)
         },
     )
 }
@@ -111,7 +122,7 @@ impl Import<'_> {
         omissions.extend(lfs_omission.context("cannot search for Git LFS pointers")?);
         let warnings = describe_fsck_findings(clone, &listing.refs, self.bar)?;
         Ok(self
-            .import_clone(clone, &settings, &listing.refs)?
+            .import_objects(ObjectSource::Clone(clone), &settings, &listing.refs)?
             .with_omissions(omissions)
             .with_warnings(warnings))
     }
@@ -124,10 +135,7 @@ impl Import<'_> {
     ) -> Result<bool> {
         let has_settings = self.client.find_description(self.name)?.is_some_and(|existing| {
             is_expected(&existing.settings)
-                && self.recorded_limit.is_none_or(|limit| limit == existing.max_stored_size)
-                && self
-                    .recorded_rules
-                    .is_none_or(|rules| *rules == existing.write_rules.clone().unwrap_or_default())
+                && self.recorded_settings.is_none_or(|recorded| recorded.is_restored(&existing))
                 && check_transfer_finished(&existing).is_ok()
         });
         Ok(has_settings && *refs == self.client.list_refs(self.name)?)
@@ -147,36 +155,38 @@ impl Import<'_> {
         run_clone(&Source::from_path(&link)?)
     }
 
-    /// Makes the repository equal to `settings` and `refs`, whose objects are in `clone`.
-    pub fn import_clone(
+    /// Makes the repository equal to `settings` and `refs`, whose objects are in `source`.
+    pub fn import_objects(
         &self,
-        clone: &Path,
+        source: ObjectSource,
         settings: &RepositorySettings,
         refs: &RefMap,
     ) -> Result<Outcome> {
-        let Self { client, name, bar, recorded_limit, recorded_rules, .. } = *self;
+        let Self { client, name, bar, recorded_settings, .. } = *self;
         let marker = TransferMarker {
             client,
             name,
             settings,
-            recorded_limit,
-            recorded_rules,
+            recorded_settings,
             overwrite: self.destination.overwrite,
         };
         let is_created = self.prepare_destination(&marker)?;
-        let mut has_changed = is_created;
+        let (mut has_changed, mut kept_names) = (is_created, Vec::new());
         let mut upload_refs = |url: &str| {
             let remote_refs = client.list_refs(name)?;
-            self.check_remote_refs(&remote_refs, refs)?;
+            let target_refs = &self.select_target_refs(source, &remote_refs, refs)?;
+            kept_names = target_refs.keys().filter(|name| !refs.contains_key(*name)).cloned().collect();
             let description = marker.read_description()?;
-            if remote_refs != *refs {
+            // A partial fast-forward discards nothing. A concurrent push can make every repetition fail, which would
+            // leave the mark, and so stop the exports.
+            if remote_refs != *target_refs && (remote_refs.is_empty() || !self.allows_fast_forwards) {
                 marker.mark_repository(&description, remote_refs.is_empty())?;
             }
-            has_changed |= remote_refs != *refs || description.settings != *settings;
+            has_changed |= remote_refs != *target_refs || description.settings != *settings;
             let remote_default_branch = description.settings.default_branch;
             let default_branch = marker.select_upload_branch(&remote_default_branch);
-            let push = Push { client, url, name, object_format: settings.object_format, clone, bar };
-            Upload { push, remote_refs, remote_default_branch }.upload_refs(refs, default_branch)
+            let push = Push { client, url, name, object_format: settings.object_format, source, bar };
+            Upload { push, remote_refs, remote_default_branch }.upload_refs(target_refs, default_branch)
         };
         let result = match client.run_with_failover(is_push_retryable, &mut upload_refs) {
             // The setting adds checks to each later push, so only a repository that needs it gets it.
@@ -190,11 +200,16 @@ impl Import<'_> {
             true => error.context("the new repository stays unfinished until the command is repeated or `repo delete` removes it"),
             false => error,
         })?;
-        if let Some(name) = find_difference(refs, &client.list_refs(name)?) {
+        // After a fast-forward, clients may already have pushed again.
+        if !self.allows_fast_forwards
+            && let Some(name) = find_difference(refs, &client.list_refs(name)?)
+        {
             bail!("{name} differs from the source after the push");
         }
         has_changed |= marker.finish_transfer()?;
-        Ok(build_outcome(has_changed, refs))
+        let warning = (kept_names.first())
+            .map(|name| format!("kept {} refs that the source lacks, such as {name}", kept_names.len()));
+        Ok(build_outcome(has_changed, refs).with_warnings(Vec::from_iter(warning)))
     }
 
     pub fn check_ref_names(&self, listing: &RefListing) -> Result<()> {
@@ -245,15 +260,23 @@ impl Import<'_> {
         Ok(false)
     }
 
-    /// Checks that `remote_refs` are a part of `source_refs`, or that `--overwrite` can make them equal.
-    fn check_remote_refs(&self, remote_refs: &RefMap, source_refs: &RefMap) -> Result<()> {
+    /// Returns the refs that the repository gets. Fails if the options do not permit that change of `remote_refs`.
+    fn select_target_refs(
+        &self,
+        source: ObjectSource,
+        remote_refs: &RefMap,
+        source_refs: &RefMap,
+    ) -> Result<RefMap> {
+        if self.allows_fast_forwards {
+            return merge_refs(source.prepare_clone(self.bar)?, remote_refs, source_refs, self.bar);
+        }
         if let Some(name) = find_difference(remote_refs, source_refs).filter(|_| !self.destination.overwrite)
         {
             bail!(
                 "the repository exists, and its {name} differs from the source: pass --overwrite to replace it"
             );
         }
-        Ok(())
+        Ok(source_refs.clone())
     }
 }
 

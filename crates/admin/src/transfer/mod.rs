@@ -1,9 +1,12 @@
-//! Moves whole repositories into and out of a cluster with the `git` program.
+//! Moves whole repositories into and out of a cluster.
 
 mod bundle;
+mod chain_objects;
 mod clock;
 pub(crate) mod export;
 mod export_locks;
+mod fast_forward;
+mod fetch;
 mod fsck;
 mod generation;
 mod generation_store;
@@ -14,6 +17,7 @@ mod marker;
 mod omissions;
 pub(crate) mod prune;
 mod push;
+mod recorded_settings;
 pub(crate) mod restore;
 mod revocations;
 mod shard;
@@ -30,7 +34,7 @@ use crate::bulk::Parallelism;
 
 #[derive(clap::Args)]
 struct TransferArguments {
-    /// Holds a temporary clone and a pack per job [default: $TMPDIR, else /tmp]
+    /// Holds up to two copies of a repository per job [default: $TMPDIR, else /tmp]
     #[arg(long = "work-dir", value_name = "DIR")]
     work_directory: Option<PathBuf>,
     #[command(flatten)]
@@ -38,8 +42,12 @@ struct TransferArguments {
 }
 
 impl TransferArguments {
+    fn get_work_directory(&self) -> PathBuf {
+        self.work_directory.clone().unwrap_or_else(std::env::temp_dir)
+    }
+
     fn create_clone_directory(&self) -> Result<TempDir> {
-        let parent = self.work_directory.clone().unwrap_or_else(std::env::temp_dir);
+        let parent = self.get_work_directory();
         TempDir::with_prefix_in("refquorum-", &parent)
             .with_context(|| format!("cannot create a directory in {}", parent.display()))
     }
