@@ -26,7 +26,6 @@ Each entry records one design decision, with the options that were tried and the
 - [Erasing a leaked secret](erasure.md)
 - [The event feed](event-feed.md)
 - [Exports as chains of immutable generations](export-generations.md)
-- [Exports without a clone, and restores as one pack](streamed-exports.md)
 - [Extensible formats](extensible-formats.md)
 - [Three fresh clocks decide the expiry of a token](fresh-clocks.md)
 - [Coverage-guided fuzzing](fuzzing.md)
@@ -67,10 +66,10 @@ Each entry records one design decision, with the options that were tried and the
 - [Small pushes beside clones and large pushes](push-interference.md)
 - [Memory of large and hostile pushes](push-memory.md)
 - [Round trips of a push](push-round-trips.md)
+- [The timeline of a whole push](push-timeline.md)
 - [Size filters and unshallow fetches from the segments](range-omissions.md)
 - [Read capacity and overload](read-capacity.md)
 - [Rounds on the reader threads](read-rounds.md)
-- [The timeline of a whole push](push-timeline.md)
 - [A complete ref history without work on the push path](ref-history.md)
 - [The speed and feature work that was taken back](refused-speed-work.md)
 - [Limits of repairs, and returning nodes](repair-limits.md)
@@ -91,6 +90,7 @@ Each entry records one design decision, with the options that were tried and the
 - [One connection per push](single-connection.md)
 - [The cost of a small fetch](small-fetches.md)
 - [The log, the index and the collector](storage-engine.md)
+- [Exports without a clone, and restores as one pack](streamed-exports.md)
 - [TLS provider and key exchange groups](tls.md)
 - [The length of a tombstone purge](tombstone-purges.md)
 - [Protocol trade-offs, measured](trade-offs.md)
