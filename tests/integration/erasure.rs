@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use serde_json::{Value, json};
 
 use crate::harness::*;
+use crate::history::Backup;
 use crate::packing::{SMALL_PACKS, list_packs};
 use crate::snapshot_clones::SMALL_SNAPSHOT_CACHE;
 
@@ -84,7 +85,11 @@ fn collection_through_one_url_erases_a_secret_from_data_files_logs_and_snapshots
     let is_snapshot = |path: &PathBuf| {
         path.read_link().is_ok_and(|target| target.parent().is_some_and(|parent| parent.ends_with("spool")))
     };
-    assert!(secret.find_files(&cluster, WEST_1).iter().any(is_snapshot));
+    // This restarts the node, which keeps its snapshot.
+    let backup = Backup::new(&remote, WEST_1);
+    wait_until("the restarted node has opened its snapshot", || {
+        secret.find_files(&cluster, WEST_1).iter().any(is_snapshot)
+    });
     secret.wait_until_stored(&cluster, &NODES);
     rewind_main(&remote, &local);
 
@@ -105,6 +110,8 @@ fn collection_through_one_url_erases_a_secret_from_data_files_logs_and_snapshots
         assert_eq!(clone.resolve_revision("HEAD"), local.resolve_revision("main~"));
     }
     secret.assert_erased(&cluster);
+    backup.restore_node(&cluster);
+    wait_until("the restored disk is erased", || secret.find_files(&cluster, WEST_1).is_empty());
 }
 
 #[test]

@@ -99,9 +99,9 @@ impl ObjectCache {
         }
     }
 
-    /// Also keeps the trees of recent depth-1 clones in files.
+    /// Also keeps the trees of recent depth-1 clones in files, and opens those of earlier processes.
     pub fn enable_snapshots(self, options: SnapshotOptions) -> Self {
-        Self { snapshots: (options.disk_capacity_bytes > 0).then(|| SnapshotCache::new(options)), ..self }
+        Self { snapshots: Some(SnapshotCache::new(options)), ..self }
     }
 
     /// Deletes the snapshots that no clone has used for `max_idle_time`. Blocks on the file system.
@@ -115,7 +115,12 @@ impl ObjectCache {
         self.entries.retain(|item_key, _| item_key.0 != key);
         self.commit_changes.retain(|item_key, _| item_key.0 != key);
         self.packs.retain(|item_key, _| item_key.0 != key);
-        self.snapshots.iter().try_for_each(|snapshots| snapshots.erase_repository(key))
+        self.snapshots.iter().try_for_each(|snapshots| snapshots.erase_snapshots(Some(key)))
+    }
+
+    /// Durably deletes the snapshots of all repositories. Blocks on the file system.
+    pub fn erase_all_snapshots(&self) -> std::io::Result<()> {
+        self.snapshots.iter().try_for_each(|snapshots| snapshots.erase_snapshots(None))
     }
 
     pub fn has_snapshots(&self) -> bool {

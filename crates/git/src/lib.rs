@@ -50,8 +50,8 @@ pub use entry::{
 };
 pub use error::{Error, Result, SyntaxError};
 pub use generate::{
-    Filter, HistoryNode, PackOptions, SnapshotOptions, SpooledEntries, SpooledPeerPack, charge_peer_pack,
-    list_history, read_peer_pack, write_pack, write_peer_pack, write_scanned_peer_pack,
+    Filter, HistoryNode, PackOptions, SNAPSHOT_FILE_PREFIX, SnapshotOptions, SpooledEntries, SpooledPeerPack,
+    charge_peer_pack, list_history, read_peer_pack, write_pack, write_peer_pack, write_scanned_peer_pack,
 };
 pub use ingest::{CheckLevel, IncompletePack, Limits, index_pack, try_index_pack};
 pub use memory::{MemoryBudget, Reservation, ShortagePolicy, compute_max_deltified_size};

@@ -78,7 +78,7 @@ impl Write for TemporaryFile {
     }
 }
 
-fn delete_file(path: &Path) -> io::Result<()> {
+pub(crate) fn delete_file(path: &Path) -> io::Result<()> {
     match fs::remove_file(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result,

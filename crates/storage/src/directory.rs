@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
+use refquorum_git::SNAPSHOT_FILE_PREFIX;
 use tempfile::NamedTempFile;
 
 use crate::OpenError;
@@ -142,11 +143,17 @@ impl Directory {
         Ok(Some(Format { version, checksum_seed }))
     }
 
-    /// Creates the subdirectories and deletes leftover spool files.
+    /// Creates the subdirectories and deletes leftover spool files. Clone snapshots stay, unless the storage is new: it
+    /// has no record of the erasures that they may have missed.
     pub fn prepare_subdirectories(&self) -> io::Result<()> {
         [&self.log, &self.data, &self.spool].into_iter().try_for_each(fs::create_dir_all)?;
+        let keeps_snapshots = self.root.join(FORMAT_FILE).try_exists()?;
         for entry in fs::read_dir(&self.spool)? {
-            let path = entry?.path();
+            let entry = entry?;
+            if keeps_snapshots && entry.file_name().to_string_lossy().starts_with(SNAPSHOT_FILE_PREFIX) {
+                continue;
+            }
+            let path = entry.path();
             if let Err(error) = remove_unused_file(&path) {
                 ignore_device_error(&path, error)?;
                 self.leftover_spool_files.lock().push(path);

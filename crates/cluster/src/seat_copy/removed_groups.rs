@@ -37,8 +37,12 @@ impl MembershipDriver {
         }
         let (groups, task_storage): (BTreeSet<_>, _) =
             (removals.iter().map(|(group, _)| *group).collect(), storage.clone());
-        let erase_bytes =
-            move || task_storage.erase_selected_bytes(|repository| groups.contains(&repository.group));
+        let transfer = self.transfer.clone();
+        let erase_bytes = move || {
+            task_storage.erase_selected_bytes(|repository| groups.contains(&repository.group))?;
+            // A snapshot's key does not reveal its group.
+            transfer.object_cache.erase_all_snapshots()
+        };
         self.context.run_in_pool(BlockingPool::NormalPriority, erase_bytes).await?;
         removals.iter().for_each(|removal| _ = storage.put_metadata(&build_key(removal), None));
         storage.wait_until_indexed(storage.get_last_position()).await;

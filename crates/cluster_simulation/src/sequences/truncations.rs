@@ -4,7 +4,9 @@ use std::path::Path;
 
 use futures_util::future::join;
 use refquorum_cluster::{Credential, Error, PurgeScope, RefUpdate, Writer};
-use refquorum_git::{CacheKey, Limits, ObjectCache, ObjectReader, PackData, index_pack};
+use refquorum_git::{
+    CacheKey, Limits, ObjectCache, ObjectReader, PackData, SNAPSHOT_FILE_PREFIX, index_pack,
+};
 use refquorum_replication::Message;
 use refquorum_types::RefName;
 
@@ -236,8 +238,10 @@ fn restored_node_without_a_seat_erases_the_bytes_of_its_groups() {
         let secret = push.pack.as_ref().unwrap().rchunks(20).nth(1).unwrap().to_vec();
         assert!(simulation.send_call(machine, push).await.is_success());
         sleep(PROPAGATION_TIME).await;
-        machine.create_image();
         assert!(contains_bytes(machine.get_data_directory(), &secret));
+        let snapshot_name = format!("spool/{SNAPSHOT_FILE_PREFIX}{:032x}-true-0", 1);
+        std::fs::write(machine.get_data_directory().join(snapshot_name), &secret).unwrap();
+        machine.create_image();
 
         let has_no_group = |status: &ClusterStatus| {
             let node = find_node(status, machine.name);

@@ -37,7 +37,7 @@ pub use peer::{
 use refquorum_types::ObjectId;
 pub(crate) use sharing::{SharedPack, find_shared_pack, write_shared_pack};
 pub(crate) use snapshot::SnapshotCache;
-pub use snapshot::SnapshotOptions;
+pub use snapshot::{SNAPSHOT_FILE_PREFIX, SnapshotOptions};
 use writer::{EntryFormat, PackOutput, write_entries};
 
 use crate::pack::encode_pack_header;

@@ -50,6 +50,12 @@ impl Fixture {
     }
 
     fn reset_cache(&mut self, change_options: impl FnOnce(&mut SnapshotOptions)) {
+        self.repository.cache.remove_idle_snapshots(Duration::ZERO);
+        self.reopen_cache(change_options);
+    }
+
+    /// Replaces the cache as a restart does, which keeps the files.
+    fn reopen_cache(&mut self, change_options: impl FnOnce(&mut SnapshotOptions)) {
         let written_size = self.written_size.clone();
         let mut options = SnapshotOptions {
             directory: self.snapshot_directory.path().into(),
@@ -68,6 +74,7 @@ impl Fixture {
 
     fn store_objects_whole(&mut self) {
         let pack = self.origin.pipe_git("pack-objects -q --all --no-reuse-delta --window=0 --stdout", b"");
+        self.reset_cache(|_| {});
         self.repository = Repository::new(SHA1);
         self.repository.store_pack(pack).unwrap();
         self.reset_cache(|_| {});
@@ -81,7 +88,11 @@ impl Fixture {
         self.repository.cache.get_snapshot_bytes()
     }
 
-    /// Returns paths for the unlinked files of the snapshots.
+    fn list_named_files(&self) -> Vec<PathBuf> {
+        fs::read_dir(&self.snapshot_directory).unwrap().map(|entry| entry.unwrap().path()).collect()
+    }
+
+    /// Returns paths for the open files of the snapshots, including deleted ones.
     fn list_snapshot_files(&self) -> Vec<PathBuf> {
         let directory = self.snapshot_directory.path().canonicalize().unwrap();
         let paths = fs::read_dir("/proc/self/fd").unwrap().flatten().map(|entry| entry.path());
@@ -333,6 +344,7 @@ fn compacts_a_growing_snapshot_and_removes_an_idle_one() {
     fixture.check_clone("c1", None);
     fixture.repository.cache.remove_idle_snapshots(Duration::ZERO);
     assert_eq!((fixture.get_snapshot_bytes(), fixture.list_snapshot_files().len()), (0, 0));
+    assert_eq!(fixture.list_named_files().len(), 0);
 }
 
 #[test]
@@ -372,6 +384,7 @@ fn serves_clones_within_each_capacity() {
         let disk_size: u64 =
             fixture.list_snapshot_files().iter().map(|path| path.metadata().unwrap().len()).sum();
         assert!((1..=capacity).contains(&disk_size), "name={name}, filter={filter:?}");
+        assert_eq!(fixture.list_named_files().len(), fixture.list_snapshot_files().len(), "name={name}");
     }
     let restrictions: [fn(&mut SnapshotOptions); 4] = [
         |options| options.disk_capacity_bytes = 200_000,
@@ -398,9 +411,16 @@ fn completes_a_clone_from_a_damaged_snapshot_and_replaces_it() {
     let fixture = create_linear_history(1);
     fixture.check_clone("c0", None);
     let size = fixture.get_snapshot_bytes();
-    for (offset, is_truncated) in
-        [(0, false), (size / 2, false), (size - 1, false), (size / 2, true), (0, true)]
-    {
+    // The first entry follows the length, the checksum and the bytes of the first header.
+    let header_length =
+        u32::from_le_bytes(*fs::read(&fixture.list_named_files()[0]).unwrap().first_chunk().unwrap());
+    for (offset, is_truncated) in [
+        (12 + u64::from(header_length), false),
+        (size / 2, false),
+        (size - 1, false),
+        (size / 2, true),
+        (0, true),
+    ] {
         let file = File::options().read(true).write(true).open(&fixture.list_snapshot_files()[0]).unwrap();
         let mut byte = [0];
         file.read_exact_at(&mut byte, offset).unwrap();
@@ -411,6 +431,123 @@ fn completes_a_clone_from_a_damaged_snapshot_and_replaces_it() {
         fixture.check_clone("c0", None);
         assert_eq!(fixture.get_snapshot_bytes(), size, "offset={offset}, is_truncated={is_truncated}");
     }
+}
+
+#[test]
+fn reads_and_writes_only_the_changes_of_a_new_tip_after_each_restart() {
+    let mut fixture = create_linear_history(1);
+    let filters = [None, BLOBLESS];
+    filters.into_iter().for_each(|filter| _ = fixture.check_clone("c0", filter));
+    let first_size = fixture.take_written_size();
+    for index in 1..5 {
+        fixture.reopen_cache(|_| {});
+        filters.into_iter().for_each(|filter| _ = fixture.check_clone(&format!("c{}", index - 1), filter));
+        assert_eq!(fixture.take_written_size(), 0, "index={index}");
+        fixture.reopen_cache(|_| {});
+        for filter in filters {
+            let (lookup_count, _) = fixture.check_clone(&format!("c{index}"), filter);
+            assert!(lookup_count < 60, "index={index}, filter={filter:?}, lookup_count={lookup_count}");
+        }
+        assert!(fixture.take_written_size() < first_size / 100, "index={index}");
+    }
+}
+
+#[test]
+fn sends_exact_packs_after_restarts_with_damaged_files() {
+    for (seed, format) in [(1, SHA1), (2, ObjectFormat::Sha256)] {
+        println!("seed={seed}");
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut fixture = create_random_history(format, &mut random);
+        for _ in 0..25 {
+            for path in fixture.list_named_files() {
+                let mut bytes = fs::read(&path).unwrap();
+                let offset = random.random_range(0..bytes.len());
+                match random.random_range(0..8) {
+                    0 => bytes.truncate(offset),
+                    1 => bytes[offset] ^= 1,
+                    2 => bytes[offset % 20] ^= 0x80,
+                    3 => bytes[offset..].fill(0),
+                    4 => bytes.extend_from_within(..),
+                    _ => {}
+                }
+                fs::write(&path, bytes).unwrap();
+            }
+            fixture.reopen_cache(|_| {});
+            let fixture = &fixture;
+            std::thread::scope(|scope| {
+                for filter in [None, None, BLOBLESS] {
+                    let name = format!("c{}", random.random_range(0..25));
+                    scope.spawn(move || fixture.check_clone(&name, filter));
+                }
+            });
+        }
+    }
+}
+
+#[test]
+fn keeps_the_complete_batches_of_an_interrupted_build() {
+    let mut fixture = create_linear_history(1);
+    fixture.check_clone("c0", None);
+    let size = fixture.take_written_size();
+    File::options().write(true).open(&fixture.list_named_files()[0]).unwrap().set_len(size * 3 / 4).unwrap();
+    for expected_sizes in [size / 4..size / 2, 0..1] {
+        fixture.reopen_cache(|_| {});
+        fixture.check_clone("c0", None);
+        let written_size = fixture.take_written_size();
+        assert!(expected_sizes.contains(&written_size), "size={size}, written_size={written_size}");
+    }
+}
+
+#[test]
+fn compacts_a_snapshot_that_grows_across_restarts() {
+    let mut fixture = create_linear_history(50);
+    fixture.check_clone("c0", None);
+    for index in 1..=6 {
+        fixture.reopen_cache(|_| {});
+        fixture.check_clone(&format!("c{index}"), None);
+        if fixture.list_named_files().len() == 2 {
+            fixture.reopen_cache(|_| {});
+            return assert_eq!(fixture.list_named_files().len(), 1);
+        }
+    }
+    panic!("a growth by three quarters has caused no compaction");
+}
+
+#[test]
+fn deletes_the_files_that_exceed_the_capacities_of_a_restart() {
+    let mut fixture = create_linear_history(1);
+    let restrictions: [fn(&mut SnapshotOptions); 3] = [
+        |options| options.disk_capacity_bytes = 0,
+        |options| options.disk_capacity_bytes = 200_000,
+        |options| options.memory_capacity_bytes = 20_000,
+    ];
+    for (index, restrict_options) in restrictions.into_iter().enumerate() {
+        fixture.reset_cache(|_| {});
+        fixture.check_clone("c0", None);
+        fixture.reopen_cache(restrict_options);
+        fixture.check_clone("c0", None);
+        fixture.repository.cache.remove_idle_snapshots(Duration::from_hours(1));
+        assert_eq!(fixture.list_named_files().len(), 0, "index={index}");
+    }
+}
+
+#[test]
+fn erasure_deletes_each_file_of_its_repository_or_names_the_remaining_one() {
+    let mut fixture = create_linear_history(1);
+    [None, BLOBLESS].into_iter().for_each(|filter| _ = fixture.check_clone("c0", filter));
+    fixture.reopen_cache(|_| {});
+    let (cache, path) = (&fixture.repository.cache, &fixture.list_named_files()[0]);
+    // These stand for files whose deletion has failed, once and permanently.
+    fs::copy(path, path.with_extension("copy")).unwrap();
+    let directory = path.with_extension("directory");
+    fs::create_dir(&directory).unwrap();
+    cache.remove_repository(CacheKey(2)).unwrap();
+    assert_eq!(fixture.list_named_files().len(), 4);
+    let error = cache.remove_repository(CacheKey(1)).unwrap_err().to_string();
+    assert!(error.contains(directory.to_str().unwrap()), "error={error}");
+    fs::remove_dir(&directory).unwrap();
+    cache.remove_repository(CacheKey(1)).unwrap();
+    assert_eq!((fixture.list_named_files().len(), fixture.list_snapshot_files().len()), (0, 0));
 }
 
 /// Calls `callback` once it has received 1,000 bytes.

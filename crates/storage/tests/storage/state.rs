@@ -140,6 +140,18 @@ fn keeps_metadata_and_locks_the_directory() {
 }
 
 #[test]
+fn keeps_a_clone_snapshot_unless_the_storage_is_new() {
+    let fixture = Fixture::new();
+    let path = fixture.get_path("spool").join(format!("{}0", refquorum_git::SNAPSHOT_FILE_PREFIX));
+    std::fs::create_dir_all(fixture.get_path("spool")).unwrap();
+    for expected_count in [0, 1] {
+        std::fs::write(&path, "entries").unwrap();
+        fixture.open_storage().close_storage();
+        assert_eq!(fixture.list_files("spool").len(), expected_count);
+    }
+}
+
+#[test]
 fn calls_waiters_on_another_thread() {
     let fixture = Fixture::new();
     let storage = fixture.open_storage();

@@ -7,8 +7,9 @@ use foldhash::HashMap;
 use refquorum_types::ObjectId;
 
 use super::SnapshotCache;
+use super::batch::{Batch, BatchHeader};
 use super::file::{Snapshot, compute_checksum};
-use super::index::{BYTES_PER_LINK, BYTES_PER_ROW, BYTES_PER_TABLE_ITEM, Extent, MAX_NEW_BASE_DEPTH};
+use super::index::{Index, MAX_NEW_BASE_DEPTH, RowRecord};
 use super::similarity::MinHash;
 use crate::pack::{EntryType, encode_entry_header};
 use crate::{BYTES_PER_OID, OidMap};
@@ -30,10 +31,30 @@ impl NewEntry {
     pub(super) fn from_oid(oid: ObjectId) -> Self {
         Self { oid, bytes: Vec::new(), base: None, links: Vec::new(), min_hash: None }
     }
+}
 
-    fn compute_index_size(&self) -> usize {
-        BYTES_PER_ROW + BYTES_PER_LINK * self.links.len() + self.min_hash.map_or(0, |_| BYTES_PER_TABLE_ITEM)
-    }
+/// Returns the rows of `entries`, which are to follow those of `index`.
+fn build_records(index: &Index, entries: &[NewEntry]) -> Vec<RowRecord> {
+    let mut new_rows = OidMap::default();
+    let build_record = |(entry, row_index): (&NewEntry, u32)| {
+        let get_row = |oid: &ObjectId| {
+            index
+                .find_row(oid)
+                .or_else(|| new_rows.get(oid).copied())
+                .expect("an object follows its base and links")
+        };
+        let record = RowRecord {
+            oid: entry.oid,
+            length: entry.bytes.len() as u32,
+            checksum: compute_checksum(&entry.bytes),
+            base: entry.base.as_ref().map(get_row),
+            links: entry.links.iter().map(get_row).collect(),
+            min_hash: entry.min_hash,
+        };
+        new_rows.insert(entry.oid, row_index);
+        record
+    };
+    entries.iter().zip(index.count_rows()..).map(build_record).collect()
 }
 
 pub(super) fn encode_entry(entry_type: EntryType, size: u64, stream: &[u8]) -> Vec<u8> {
@@ -96,26 +117,26 @@ impl<'a> Appender<'a> {
         if self.batch.is_empty() {
             return Ok(());
         }
-        let (snapshot, mut batch) = (self.snapshot, std::mem::take(&mut self.batch));
+        let (snapshot, mut entries) = (self.snapshot, std::mem::take(&mut self.batch));
         self.batch_depths.clear();
         self.batch_bases.clear();
         self.batch_size = 0;
-        let _guard = snapshot.append_lock.lock();
+        let mut position = snapshot.append_lock.lock();
         snapshot.check_open()?;
-        batch.retain(|entry| snapshot.find_row(&entry.oid).is_none());
-        let bytes = batch.iter().map(|entry| &entry.bytes[..]).collect::<Vec<_>>().concat();
-        let memory_size: usize = batch.iter().map(NewEntry::compute_index_size).sum();
-        let mut offset = snapshot.file_size.load(SeqCst);
+        entries.retain(|entry| snapshot.find_row(&entry.oid).is_none());
+        if entries.is_empty() {
+            return Ok(());
+        }
+        let rows = build_records(&snapshot.index.read(), &entries);
+        let header = BatchHeader { compacted_size: snapshot.compacted_size.load(SeqCst), rows };
+        let (batch, header_bytes) = Batch::encode_header(header, *position);
+        let parts = [&header_bytes[..]].into_iter().chain(entries.iter().map(|entry| &entry.bytes[..]));
+        let bytes = parts.collect::<Vec<_>>().concat();
         self.cache
-            .reserve_capacity(snapshot, bytes.len() as u64, memory_size as u64)
+            .reserve_capacity(snapshot, bytes.len() as u64, batch.compute_index_size())
             .and_then(|()| self.cache.options.space_check.wrap_writer(&snapshot.file).write_all(&bytes))
             .inspect_err(|_| self.cache.close_unwritable(snapshot))?;
-        let mut index = snapshot.index.write();
-        for NewEntry { oid, bytes, base, links, min_hash } in &batch {
-            let extent = Extent { offset, length: bytes.len() as u32, checksum: compute_checksum(bytes) };
-            index.add_row(*oid, extent, *base, links, *min_hash);
-            offset = extent.get_end();
-        }
+        *position = batch.index_rows(snapshot);
         Ok(())
     }
 }

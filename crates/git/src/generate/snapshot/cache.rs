@@ -1,5 +1,6 @@
 //! The snapshots of a node, and their disk and memory capacity.
 
+use std::cmp::Reverse;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
+use super::directory;
 use super::file::{Snapshot, SnapshotKey};
 use crate::{CacheKey, SpaceCheck};
 
@@ -22,9 +24,10 @@ const MAX_FAILURE_COUNT: usize = 1024;
 
 #[derive(Clone, Debug)]
 pub struct SnapshotOptions {
+    /// No other cache may use it at the same time.
     pub directory: PathBuf,
     pub space_check: SpaceCheck,
-    /// Total size of the files, including those that are being written or have been replaced.
+    /// Total size of the files, including those that are being written or have been replaced. 0 disables snapshots.
     pub disk_capacity_bytes: u64,
     /// Total memory of their indexes.
     pub memory_capacity_bytes: u64,
@@ -72,8 +75,27 @@ fn sum_sizes(snapshots: &[CachedSnapshot]) -> (u64, u64) {
 }
 
 impl SnapshotCache {
+    /// Keeps the files of earlier processes within the capacity. Of those with one key it keeps the largest, because a
+    /// compaction may have been interrupted.
     pub(crate) fn new(options: SnapshotOptions) -> Self {
-        let (snapshots, removal_lock) = Default::default();
+        let (mut opened, mut snapshots) = (directory::open_snapshots(&options.directory), Vec::new());
+        opened.sort_by_key(|snapshot| Reverse(snapshot.file_size.load(SeqCst)));
+        for snapshot in opened {
+            let free_size = options.disk_capacity_bytes - sum_sizes(&snapshots).0;
+            if (1..=free_size).contains(&snapshot.file_size.load(SeqCst))
+                && snapshots.len() < MAX_SNAPSHOT_COUNT
+                && find_current(&mut snapshots, snapshot.key).is_none()
+            {
+                snapshots.push(CachedSnapshot {
+                    snapshot: snapshot.into(),
+                    used_at: Instant::now(),
+                    is_published: true,
+                });
+            } else {
+                snapshot.unlink_file();
+            }
+        }
+        let (snapshots, removal_lock) = (snapshots.into(), Mutex::default());
         Self { options, snapshots, removal_lock, failure_times: Cache::new(MAX_FAILURE_COUNT) }
     }
 
@@ -90,14 +112,19 @@ impl SnapshotCache {
             cached.is_unused() && (!cached.is_current() || cached.used_at.elapsed() >= max_idle_time)
         };
         let _guard = self.removal_lock.lock();
-        let _removed: Vec<_> = self.snapshots.lock().extract_if(.., is_idle).collect();
+        let removed: Vec<_> = self.snapshots.lock().extract_if(.., is_idle).collect();
+        removed.iter().for_each(|cached| cached.snapshot.unlink_file());
     }
 
-    /// Truncates the files of `repository`. A clone that is in progress may have one open that has an erased object.
-    pub(crate) fn erase_repository(&self, repository: CacheKey) -> io::Result<()> {
+    /// Truncates and deletes the files of `repository`, or of all repositories. A clone that is in progress may have one
+    /// open that has an erased object.
+    pub(crate) fn erase_snapshots(&self, repository: Option<CacheKey>) -> io::Result<()> {
         let mut erased = Vec::new();
-        for cached in
-            self.snapshots.lock().iter().filter(|cached| cached.snapshot.key.repository == repository)
+        for cached in self
+            .snapshots
+            .lock()
+            .iter()
+            .filter(|cached| repository.is_none_or(|key| cached.snapshot.key.repository == key))
         {
             // Under the lock, so that no compaction creates a copy that `erased` lacks.
             cached.snapshot.mark_closed();
@@ -105,7 +132,7 @@ impl SnapshotCache {
         }
         let result = erased.into_iter().try_for_each(|snapshot| snapshot.erase_file());
         self.remove_idle_snapshots(Duration::MAX);
-        result
+        result.and(directory::delete_files(&self.options.directory, repository))
     }
 
     pub(super) fn find_snapshot(&self, key: SnapshotKey) -> Option<Arc<Snapshot>> {
@@ -155,7 +182,7 @@ impl SnapshotCache {
         if snapshots.len() == MAX_SNAPSHOT_COUNT {
             return None;
         }
-        let snapshot = Arc::new(Snapshot::new(key, tempfile::tempfile_in(&self.options.directory).ok()?));
+        let snapshot = Arc::new(directory::create_snapshot(&self.options.directory, key).ok()?);
         snapshots.push(CachedSnapshot { snapshot: snapshot.clone(), used_at: Instant::now(), is_published });
         Some(snapshot)
     }
@@ -169,7 +196,7 @@ impl SnapshotCache {
             .map(|(index, _)| index);
         let removed = index.map(|index| snapshots.swap_remove(index));
         drop(snapshots);
-        removed.is_some()
+        removed.inspect(|cached| cached.snapshot.unlink_file()).is_some()
     }
 
     /// Adds to the sizes of `snapshot`, and evicts other snapshots if necessary.

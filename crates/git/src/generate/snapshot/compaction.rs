@@ -17,17 +17,18 @@ const UNUSABLE_DELTA_WEIGHT: u64 = 32 << 10;
 /// Returns the replacement.
 pub(super) fn compact_if_due(cache: &SnapshotCache, selection: &Selection<'_>) -> Option<Arc<Snapshot>> {
     let source = &*selection.snapshot;
-    let mut compacted_size = source.bulk_lock.try_lock()?;
+    let _bulk_guard = source.bulk_lock.try_lock()?;
     let size = source.file_size.load(SeqCst) + UNUSABLE_DELTA_WEIGHT * selection.unusable_delta_count as u64;
-    if size <= *compacted_size.get_or_insert(size) * 3 / 2 {
+    let compacted_size = source.compacted_size.compare_exchange(0, size, SeqCst, SeqCst).err()?;
+    if size <= compacted_size * 3 / 2 {
         return None;
     }
     // After a failure, `source` stays in use, and the next attempt needs further growth.
-    *compacted_size = Some(size);
+    source.compacted_size.store(size, SeqCst);
     let _guard = source.append_lock.lock();
     let target = cache.create_replacement(source)?;
     copy_recent_trees(cache, selection, &target).ok()?;
-    *target.bulk_lock.lock() = Some(target.file_size.load(SeqCst));
+    target.compacted_size.store(target.file_size.load(SeqCst), SeqCst);
     cache.publish_replacement(source, &target);
     Some(target)
 }

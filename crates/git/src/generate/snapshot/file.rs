@@ -1,15 +1,18 @@
-//! One snapshot: an unlinked temporary file and its index.
+//! One snapshot: a file and its index.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::{Mutex, RwLock};
 use refquorum_types::ObjectId;
 
+use super::batch::BatchPosition;
 use super::index::{Index, Row, RowSet};
+use crate::temporary_file::delete_file;
 use crate::{CacheKey, Result};
 
 /// One read covers at most this many bytes, or one larger entry.
@@ -27,14 +30,18 @@ pub(super) struct SnapshotKey {
 /// The lock order is `bulk_lock`, `append_lock`, and then either `index` or the list of the cache.
 pub(super) struct Snapshot {
     pub(super) key: SnapshotKey,
+    path: PathBuf,
     pub(super) file: File,
     /// Never held during I/O.
     pub(super) index: RwLock<Index>,
     /// Held for each change of `file`, and during a compaction. Never held during a write to a client.
-    pub(super) append_lock: Mutex<()>,
-    /// Held during a large update or a compaction. Its value is the file size after the first update or the last
-    /// compaction.
-    pub(super) bulk_lock: Mutex<Option<u64>>,
+    pub(super) append_lock: Mutex<BatchPosition>,
+    /// Held while the index is loaded, and during a large update or a compaction.
+    pub(super) bulk_lock: Mutex<()>,
+    /// False until `index` has every valid batch of the file. Nothing is appended before that.
+    pub(super) is_loaded: AtomicBool,
+    /// The file size after the first update or the last compaction, or 0 before those.
+    pub(super) compacted_size: AtomicU64,
     pub(super) file_size: AtomicU64,
     pub(super) memory_size: AtomicU64,
     is_retired: AtomicBool,
@@ -46,10 +53,29 @@ pub(super) fn compute_checksum(entry: &[u8]) -> u32 {
 }
 
 impl Snapshot {
-    pub(super) fn new(key: SnapshotKey, file: File) -> Self {
-        let (index, append_lock, bulk_lock, file_size, memory_size, is_retired, is_closed) =
+    pub(super) fn new(key: SnapshotKey, path: PathBuf, file: File, file_size: u64) -> Self {
+        let (index, append_lock, bulk_lock, compacted_size, memory_size, is_retired, is_closed) =
             Default::default();
-        Self { key, file, index, append_lock, bulk_lock, file_size, memory_size, is_retired, is_closed }
+        let (is_loaded, file_size) = ((file_size == 0).into(), file_size.into());
+        Self {
+            key,
+            path,
+            file,
+            index,
+            append_lock,
+            bulk_lock,
+            is_loaded,
+            compacted_size,
+            file_size,
+            memory_size,
+            is_retired,
+            is_closed,
+        }
+    }
+
+    /// After a failure, the next erasure or start finds the file by its name.
+    pub(super) fn unlink_file(&self) {
+        _ = delete_file(&self.path);
     }
 
     pub(super) fn find_row(&self, oid: &ObjectId) -> Option<u32> {

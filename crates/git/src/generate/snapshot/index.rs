@@ -7,15 +7,16 @@ use std::num::NonZeroU32;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use refquorum_types::ObjectId;
+use serde::{Deserialize, Serialize};
 
 use super::similarity::MinHash;
 
 /// A compaction retains this many of the most recently cloned trees.
 const MAX_ROOT_COUNT: usize = 16;
 /// The memory of a row and of a link, with the hash table and the spare capacity of [`push_item`].
-pub(super) const BYTES_PER_ROW: usize = size_of::<Row>() * 9 / 8 + BYTES_PER_TABLE_ITEM;
-pub(super) const BYTES_PER_LINK: usize = 5;
-pub(super) const BYTES_PER_TABLE_ITEM: usize = 12;
+const BYTES_PER_ROW: usize = size_of::<Row>() * 9 / 8 + BYTES_PER_TABLE_ITEM;
+const BYTES_PER_LINK: usize = 5;
+const BYTES_PER_TABLE_ITEM: usize = 12;
 /// A deeper delta is not the base of a new one, because stored deltas may extend the chain.
 pub(super) const MAX_NEW_BASE_DEPTH: u8 = 9;
 
@@ -50,6 +51,23 @@ pub(super) struct Row {
 impl Row {
     pub(super) fn get_base(&self) -> Option<u32> {
         self.base_number.map(|number| number.get() - 1)
+    }
+}
+
+/// A row as the file has it. `base` and `links` are the indexes of earlier rows.
+#[derive(Serialize, Deserialize)]
+pub(super) struct RowRecord {
+    pub(super) oid: ObjectId,
+    pub(super) length: u32,
+    pub(super) checksum: u32,
+    pub(super) base: Option<u32>,
+    pub(super) links: Vec<u32>,
+    pub(super) min_hash: Option<MinHash>,
+}
+
+impl RowRecord {
+    pub(super) fn compute_index_size(&self) -> usize {
+        BYTES_PER_ROW + BYTES_PER_LINK * self.links.len() + self.min_hash.map_or(0, |_| BYTES_PER_TABLE_ITEM)
     }
 }
 
@@ -95,21 +113,16 @@ impl Index {
         &self.links[row.links_start as usize..][..row.link_count as usize]
     }
 
-    /// `base` and each of `links` must have a row, and `oid` must have none.
-    pub(super) fn add_row(
-        &mut self,
-        oid: ObjectId,
-        extent: Extent,
-        base: Option<ObjectId>,
-        links: &[ObjectId],
-        min_hash: Option<MinHash>,
-    ) {
+    pub(super) fn count_rows(&self) -> u32 {
+        self.rows.len() as u32
+    }
+
+    /// The oid of `record` must have no row. Its entry starts at `offset`.
+    pub(super) fn add_row(&mut self, record: &RowRecord, offset: u64) {
+        let RowRecord { oid, length, checksum, base: base_index, ref links, min_hash } = *record;
         let (links_start, link_count) = (self.links.len() as u32, links.len() as u32);
-        for link in links {
-            let index = self.find_row(link).expect("a tree is appended after its links");
-            push_item(&mut self.links, index);
-        }
-        let base_index = base.map(|base| self.find_row(&base).expect("a delta is appended after its base"));
+        links.iter().for_each(|link| push_item(&mut self.links, *link));
+        let extent = Extent { offset, length, checksum };
         let base_number = base_index.and_then(|index| NonZeroU32::new(index + 1));
         let depth = base_index.map_or(0, |index| self.get_row(index).depth.saturating_add(1));
         push_item(&mut self.rows, Row { oid, extent, base_number, links_start, link_count, min_hash, depth });

@@ -2,11 +2,14 @@
 //!
 //! A snapshot is an append-only file of pack entries. If it has a tree, it has every object that the tree reaches,
 //! or every such tree if it is blobless. A clone appends the objects that the snapshot lacks (`update`), marks those
-//! that its own tree reaches (`index`), and copies the marked entries (`selection`).
+//! that its own tree reaches (`index`), and copies the marked entries (`selection`). The file outlasts the process
+//! (`directory`), and the first clone after a start loads its index (`batch`).
 
 mod appender;
+mod batch;
 mod cache;
 mod compaction;
+mod directory;
 mod file;
 mod index;
 mod parallel;
@@ -15,8 +18,11 @@ mod shortage;
 mod similarity;
 mod update;
 
+use std::sync::atomic::Ordering::SeqCst;
+
 pub(crate) use cache::SnapshotCache;
 pub use cache::SnapshotOptions;
+pub use directory::SNAPSHOT_FILE_PREFIX;
 use file::{Snapshot, SnapshotKey};
 use refquorum_types::ObjectId;
 use selection::Selection;
@@ -41,7 +47,10 @@ pub(super) fn write_snapshot_pack(
     specification: &PackSpecification,
     output: &mut dyn std::io::Write,
 ) -> Result<bool> {
-    let Some(cache) = reader.cache.snapshots.as_ref().filter(|_| specification.haves.is_empty()) else {
+    let is_enabled = |cache: &&SnapshotCache| cache.options.disk_capacity_bytes > 0;
+    let Some(cache) =
+        reader.cache.snapshots.as_ref().filter(is_enabled).filter(|_| specification.haves.is_empty())
+    else {
         return Ok(false);
     };
     let mut output = PackOutput::new(Some(reader.get_object_format()), output);
@@ -141,7 +150,9 @@ fn add_tree(
     let mut bulk_guard = None;
     let mut max_count = if snapshot.has_root() { MAX_CONCURRENT_UPDATE_COUNT } else { 0 };
     loop {
-        if let Some(missing) = MissingObjects::list_objects(reader, Some(snapshot), tree, max_count, output)?
+        if snapshot.is_loaded.load(SeqCst)
+            && let Some(missing) =
+                MissingObjects::list_objects(reader, Some(snapshot), tree, max_count, output)?
         {
             missing.append_objects(cache, reader, snapshot, output)?;
             return Ok(snapshot.find_row(&tree).expect("the update has appended the tree"));
@@ -159,6 +170,7 @@ fn add_tree(
             }
         }
         snapshot.check_open()?;
+        batch::load_index(cache, snapshot, output)?;
         max_count = MAX_CONCURRENT_UPDATE_COUNT;
     }
 }
