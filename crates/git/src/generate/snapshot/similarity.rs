@@ -28,8 +28,8 @@ fn compute_min_hash(object: &Object) -> Option<MinHash> {
         return None;
     }
     let hash_window = |window: &[u8]| {
-        let [first, last] = [window.first_chunk(), window.last_chunk()]
-            .map(|bytes| u64::from_le_bytes(*bytes.expect("a window has 32 bytes")));
+        let read_word = |bytes: Option<&[u8; 8]>| u64::from_le_bytes(*bytes.expect("a window has 32 bytes"));
+        let (first, last) = (read_word(window.first_chunk()), read_word(window.last_chunk()));
         // The complement keeps a run of zeros from being the minimum of every binary file.
         (first.wrapping_mul(MULTIPLIER).rotate_left(32) ^ !last).wrapping_mul(MULTIPLIER)
     };
