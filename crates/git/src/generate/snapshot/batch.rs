@@ -128,3 +128,30 @@ fn load_next_batch(cache: &SnapshotCache, snapshot: &Snapshot) -> std::io::Resul
     snapshot.is_loaded.store(true, SeqCst);
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use refquorum_types::ObjectId;
+
+    use super::*;
+
+    #[test]
+    fn keeps_the_encoding_that_the_file_prefix_names() {
+        let row = RowRecord {
+            oid: ObjectId::Sha1([1; 20]),
+            length: 2,
+            checksum: 3,
+            base: Some(4),
+            links: vec![5, 6],
+            min_hash: 7.try_into().ok(),
+        };
+        let header = BatchHeader { compacted_size: 8, rows: vec![row] };
+        let (batch, bytes) = Batch::encode_header(header, BatchPosition::default());
+        let expected = [&[8, 1, 0][..], &[1; 20], &[2, 3, 1, 4, 2, 5, 6, 1, 7]].concat();
+        assert_eq!(
+            (super::super::SNAPSHOT_FILE_PREFIX, &bytes[PREFIX_LENGTH..]),
+            ("snapshot1-", &expected[..])
+        );
+        assert_eq!(batch.end.offset, bytes.len() as u64 + 2);
+    }
+}
