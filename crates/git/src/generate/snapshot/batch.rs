@@ -118,12 +118,14 @@ fn load_next_batch(cache: &SnapshotCache, snapshot: &Snapshot) -> std::io::Resul
     snapshot.file.set_len(position.offset)?;
     (&snapshot.file).seek(SeekFrom::Start(position.offset))?;
     snapshot.file_size.store(position.offset, SeqCst);
-    // The batches of the first update precede its size.
-    _ = snapshot.compacted_size.compare_exchange(0, position.offset, SeqCst, SeqCst);
     // An update appends its root last. Without a root, a full snapshot would count as a tree that does not fit.
     let mut index = snapshot.index.write();
     if let Some(last_row) = index.count_rows().checked_sub(1) {
         index.record_root(last_row);
+        // The headers of the first update lack its size. It was interrupted unless it has reached the trees.
+        if !index.get_links(index.get_row(last_row)).is_empty() {
+            _ = snapshot.compacted_size.compare_exchange(0, position.offset, SeqCst, SeqCst);
+        }
     }
     snapshot.is_loaded.store(true, SeqCst);
     Ok(())
