@@ -11,6 +11,7 @@ Each entry records one design decision, with the options that were tried and the
 - [Base packs for clones](clone-base-packs.md)
 - [Clones of the large repository](clone-prefixes.md)
 - [Snapshots for depth-1 clones](clone-snapshot.md)
+- [Clone snapshots across restarts](snapshot-restarts.md)
 - [Simulating whole nodes](cluster-simulation.md)
 - [Cluster version and rolling upgrades](cluster-version.md)
 - [Exact walks without generation numbers](commit-walks.md)

@@ -133,7 +133,7 @@ reverted, because its third burst is unexplained. CRC-32 instead of XXH3, also i
 
 ## Not built
 
-1. **A snapshot does not survive a restart, an erasure or an idle hour, and none is built in the background.** The next clones wait with keepalives. The parallel prefetch of trees has not been timed on a long history.
+1. **A snapshot does not survive an erasure or an idle hour, and none is built in the background.** [Restarts](snapshot-restarts.md) were added later. The next clones wait with keepalives. The parallel prefetch of trees has not been timed on a long history.
 2. Blobs above 1 MiB, whole blobs above 128 KiB compressed, and trees get no new delta. Loosely similar files are rarely matched.
 3. A clone that falls back to the per-object path after its first keepalive, as on a full disk, can still be refused for memory after the 200 (B280, `completes_a_started_clone_that_falls_back_to_the_per_object_path`). So can any clone while it writes its commit and tags. That writer cannot repeat a step, because it has sent a part of its output.
 4. The clone queue sends no keepalive. It also applies to small repositories, and admits only 16 slow clones per second, repository and node.
