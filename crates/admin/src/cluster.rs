@@ -53,9 +53,13 @@ pub enum ClusterCommand {
     DeclareLost(DeclarationArguments),
     /// Restart the groups that have lost three or more disks. Acknowledged updates may be lost
     Recover(RecoveryArguments),
+    /// List the busiest repositories of the called node
+    Load,
     /// List and resolve the repositories whose replicas have diverged
     #[command(subcommand)]
     Divergence(DivergenceCommand),
+    /// Keep each placement group within a cell of about 20 nodes, as a new cluster does. Moves most seats of a large cluster
+    FormCells(ChangeArguments),
     /// Reserve five nodes for the placement group of a repository
     Dedicate {
         #[command(flatten)]
@@ -116,6 +120,8 @@ struct ClusterStatus {
     #[serde(default)]
     prepared_version: ClusterVersion,
     group_count: u64,
+    #[serde(default)]
+    cell_count: u32,
     is_settled: bool,
     awaited_nodes: Vec<String>,
     nodes: Vec<NodeStatus>,
@@ -134,6 +140,8 @@ struct NodeStatus {
     site: String,
     peer_address: String,
     weight: u64,
+    #[serde(default)]
+    cell: u32,
     state: String,
     is_declared_lost: bool,
     seat_count: u64,
@@ -222,17 +230,19 @@ impl ClusterStatus {
         self.nodes.iter().map(estimate_for_node).sum()
     }
 
-    /// Describes the draining and dead nodes that hold seats although their site lacks active, undedicated nodes for them.
+    /// Returns whether `node` is draining or dead, and its site lacks active, undedicated nodes for its seats.
+    fn lacks_successor(&self, node: &NodeStatus) -> bool {
+        let site_nodes = || self.nodes.iter().filter(|other| other.site == node.site);
+        let site_seat_count: u64 = site_nodes().map(|other| other.seat_count).sum();
+        let is_candidate =
+            |other: &&NodeStatus| other.state == "active" && self.count_dedicated_groups(other) == 0;
+        let active_count = site_nodes().filter(is_candidate).count() as u64;
+        node.state != "active" && node.seat_count > 0 && active_count * self.group_count < site_seat_count
+    }
+
     fn list_blocked_nodes(&self) -> impl Iterator<Item = String> {
-        let lacks_successor = |node: &&NodeStatus| {
-            let site_nodes = || self.nodes.iter().filter(|other| other.site == node.site);
-            let site_seat_count: u64 = site_nodes().map(|other| other.seat_count).sum();
-            let is_candidate =
-                |other: &&NodeStatus| other.state == "active" && self.count_dedicated_groups(other) == 0;
-            let active_count = site_nodes().filter(is_candidate).count() as u64;
-            node.state != "active" && node.seat_count > 0 && active_count * self.group_count < site_seat_count
-        };
-        self.nodes.iter().filter(lacks_successor).map(|NodeStatus { name, site, state, .. }| {
+        let blocked_nodes = self.nodes.iter().filter(|node| self.lacks_successor(node));
+        blocked_nodes.map(|NodeStatus { name, site, state, .. }| {
             format!(
                 "{name} is {state}, but its seats cannot move: add a node to site {site}, or run `refquorum cluster \
                  activate {name}`"
@@ -305,6 +315,11 @@ fn print_status(output: Output, value: &Value) -> Result<()> {
     if !status.lineage.is_empty() {
         text += &format!("\n\nlineage (recoveries of group 0): {}", status.lineage.join(", "));
     }
+    for cell in (0..status.cell_count).filter(|_| status.cell_count > 1) {
+        let names: Vec<_> =
+            status.nodes.iter().filter(|node| node.cell == cell).map(|node| &node.name[..]).collect();
+        text += &format!("\n\ncell {cell}: {}", names.join(", "));
+    }
     for DedicatedGroup { group, nodes } in &status.dedicated_groups {
         text += &format!(
             "\n\ngroup {group} is dedicated to {}; `refquorum cluster undedicate --group {group}` ends that",
@@ -313,6 +328,16 @@ fn print_status(output: Output, value: &Value) -> Result<()> {
     }
     for description in status.list_blocked_nodes() {
         text += &format!("\n\n{description}");
+    }
+    let dead_nodes = status.nodes.iter().filter(|node| node.state == "dead" && node.seat_count > 0);
+    for node in dead_nodes.filter(|node| !status.lacks_successor(node)) {
+        let NodeStatus { name, seat_count, .. } = node;
+        text += &format!(
+            "\n\n{name} still holds {seat_count} seats. Each needs a node with free space in its site"
+        );
+        if node.is_declared_lost && status.cluster_version >= ClusterVersion::V7 {
+            text += &format!(", and may wait for replacement_timeout or `refquorum cluster replace {name}`");
+        }
     }
     for name in &status.awaited_nodes {
         text += &format!(
@@ -403,11 +428,13 @@ pub(crate) fn run_cluster_command(client: &Client, output: Output, command: Clus
         ClusterCommand::CanStop { node_names } => return check_stop(client, output, &node_names),
         ClusterCommand::DeclareLost(arguments) => return declare_node_lost(client, output, &arguments),
         ClusterCommand::Recover(arguments) => return recover_groups(client, output, &arguments),
+        ClusterCommand::Load => return crate::load::print_load(client, output),
         ClusterCommand::Divergence(command) => return run_divergence_command(client, output, command),
         ClusterCommand::Drain(node) => describe_change(Method::POST, "/drain", node),
         ClusterCommand::Replace(node) => describe_change(Method::POST, "/replace", node),
         ClusterCommand::Activate(node) => describe_change(Method::POST, "/activate", node),
         ClusterCommand::Remove(node) => describe_change(Method::DELETE, "", node),
+        ClusterCommand::FormCells(change) => (Method::POST, "cluster/cells".into(), Value::Null, change),
         ClusterCommand::Dedicate { repository, node_names, change } => (
             Method::PUT,
             format!("cluster/dedications/{}", repository.name),
