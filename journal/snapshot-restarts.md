@@ -17,7 +17,7 @@ Only the chosen ones were built.
 | --- | --- | --- |
 | How is the build avoided? | Keep the file | A background build at the start costs the same CPU time, and the clones of its first seconds still wait. A blobless snapshot derived from the full one helps no clone of the main job. |
 | When is the index written? | With each batch, so a crash loses one batch | At an orderly shutdown: nothing after a crash. In a second file: two files must agree. |
-| How does a header name links? | By row index. Each checksum is seeded with the previous one, so a stale header after a power loss is invalid. | By oid: 21 bytes per link instead of 3, again for each version of a wide directory. |
+| How does a header name links? | By row index. Each checksum is seeded with the previous one, and the first with the file name, so a stale header after a power loss is invalid. | By oid: 21 bytes per link instead of 3, again for each version of a wide directory. |
 | Syncs | None. Each clone already verifies each entry. | |
 | When is the index loaded? | By the first clone, under the lock of a bulk update, so the others get keepalives | At the start: up to 128 files would delay the node. |
 | Version 6 | No gate. Release 0.6.0 empties `spool/` at its start, so it cannot keep a snapshot that its erasure would miss. | A directory of its own needs version 7. |
@@ -54,6 +54,8 @@ One node's first clone, in single runs without link-time optimization, at a load
 - The 7 s of the main job's blobless clones were attributed to the build of a snapshot. Those clones have the whole history and use none. With 1,000 commits, the first after a start takes 0.12 to 0.21 s in both versions.
 - The MinHash was half of that build's profile, most of it in `array::map`. Its removal (e480bdaa) gains nothing measurable in a release build: see the last row of the first table.
 - The size from which a compaction is due was first taken from the file at each load. That compacted every snapshot whose first build had been interrupted.
+- The review found three assumptions that held only for unlinked files. The exit of a node with a full disk no longer freed the snapshots' space for the replay. The key in a file name came from `Hash`, which
+  another compiler may change, so an erasure after an upgrade could have missed the file. All files had one checksum seed, so the bytes of a blobless snapshot were valid in a full one, whose clones then lacked every blob.
 
 ## Open
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use foldhash::fast::RandomState;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
+use refquorum_types::encoding::encode_value;
 use refquorum_types::{ObjectId, RepositoryId};
 
 use crate::Object;
@@ -24,10 +25,9 @@ const MIN_INVENTORY_OBJECT_COUNT: u64 = 8192;
 pub struct CacheKey(pub u128);
 
 impl CacheKey {
+    /// An erasure finds the files of snapshots by this value, so it must not depend on the compiler, as `Hash` does.
     pub fn from_repository(repository: &RepositoryId) -> Self {
-        let mut hasher = xxhash_rust::xxh3::Xxh3Default::new();
-        repository.hash(&mut hasher);
-        Self(hasher.digest128())
+        Self(xxhash_rust::xxh3::xxh3_128(&encode_value(repository)))
     }
 }
 

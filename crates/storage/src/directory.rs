@@ -143,11 +143,9 @@ impl Directory {
         Ok(Some(Format { version, checksum_seed }))
     }
 
-    /// Creates the subdirectories and deletes leftover spool files. Clone snapshots stay, unless the storage is new: it
-    /// has no record of the erasures that they may have missed.
-    pub fn prepare_subdirectories(&self) -> io::Result<()> {
+    /// Creates the subdirectories and deletes leftover spool files. Clone snapshots stay if `keeps_snapshots`.
+    pub fn prepare_subdirectories(&self, keeps_snapshots: bool) -> io::Result<()> {
         [&self.log, &self.data, &self.spool].into_iter().try_for_each(fs::create_dir_all)?;
-        let keeps_snapshots = self.root.join(FORMAT_FILE).try_exists()?;
         for entry in fs::read_dir(&self.spool)? {
             let entry = entry?;
             if keeps_snapshots && entry.file_name().to_string_lossy().starts_with(SNAPSHOT_FILE_PREFIX) {

@@ -485,6 +485,18 @@ fn sends_exact_packs_after_restarts_with_damaged_files() {
 }
 
 #[test]
+fn loads_no_batch_of_another_file() {
+    let mut fixture = create_linear_history(1);
+    fixture.check_clone("c0", BLOBLESS);
+    let blobless_bytes = fs::read(&fixture.list_named_files()[0]).unwrap();
+    fixture.reset_cache(|_| {});
+    fixture.check_clone("c0", None);
+    fs::write(&fixture.list_named_files()[0], blobless_bytes).unwrap();
+    fixture.reopen_cache(|_| {});
+    fixture.check_clone("c0", None);
+}
+
+#[test]
 fn keeps_the_complete_batches_of_an_interrupted_build() {
     let mut fixture = create_linear_history(1);
     fixture.check_clone("c0", None);

@@ -140,14 +140,16 @@ fn keeps_metadata_and_locks_the_directory() {
 }
 
 #[test]
-fn keeps_a_clone_snapshot_unless_the_storage_is_new() {
-    let fixture = Fixture::new();
+fn keeps_a_clone_snapshot_unless_the_storage_is_new_or_lacks_its_reserve() {
+    let mut fixture = Fixture::new();
     let path = fixture.get_path("spool").join(format!("{}0", refquorum_git::SNAPSHOT_FILE_PREFIX));
     std::fs::create_dir_all(fixture.get_path("spool")).unwrap();
-    for expected_count in [0, 1] {
+    // The reserve is 8 MiB.
+    for (available_bytes, expected_count) in [(64 << 20, 0), (9 << 20, 1), (7 << 20, 0)] {
+        fixture.options.measure_space = std::sync::Arc::new(move |_| Ok((available_bytes, 64 << 20)));
         std::fs::write(&path, "entries").unwrap();
         fixture.open_storage().close_storage();
-        assert_eq!(fixture.list_files("spool").len(), expected_count);
+        assert_eq!(fixture.list_files("spool").len(), expected_count, "available_bytes={available_bytes}");
     }
 }
 

@@ -7,11 +7,12 @@
 use std::fs::File;
 use std::io::{Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 
 use refquorum_types::encoding::{decode_value, encode_value};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::SnapshotCache;
 use super::file::Snapshot;
@@ -24,11 +25,18 @@ const PREFIX_LENGTH: usize = size_of::<u32>() + size_of::<u64>();
 const MAX_HEADER_LENGTH: usize = 8 << 20;
 
 /// The end of the batches that the index has.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(super) struct BatchPosition {
     offset: u64,
     /// Seeds the checksum of the next header, whose row indexes are valid only after exactly these batches.
     checksum: u64,
+}
+
+impl BatchPosition {
+    /// The file name seeds the first checksum, because a power loss can expose the blocks of a deleted snapshot.
+    pub(super) fn from_path(path: &Path) -> Self {
+        Self { offset: 0, checksum: xxh3_64(path.file_name().unwrap_or_default().as_encoded_bytes()) }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -133,9 +141,10 @@ fn load_next_batch(cache: &SnapshotCache, snapshot: &Snapshot) -> std::io::Resul
 
 #[cfg(test)]
 mod tests {
-    use refquorum_types::ObjectId;
+    use refquorum_types::{GroupId, ObjectFormat, ObjectId, RepositoryId, RepositoryKey};
 
     use super::*;
+    use crate::CacheKey;
 
     #[test]
     fn keeps_the_encoding_that_the_file_prefix_names() {
@@ -148,12 +157,19 @@ mod tests {
             min_hash: 7.try_into().ok(),
         };
         let header = BatchHeader { compacted_size: 8, rows: vec![row] };
-        let (batch, bytes) = Batch::encode_header(header, BatchPosition::default());
+        let (batch, bytes) = Batch::encode_header(header, BatchPosition::from_path(Path::new("name")));
         let expected = [&[8, 1, 0][..], &[1; 20], &[2, 3, 1, 4, 2, 5, 6, 1, 7]].concat();
         assert_eq!(
             (super::super::SNAPSHOT_FILE_PREFIX, &bytes[PREFIX_LENGTH..]),
             ("snapshot1-", &expected[..])
         );
         assert_eq!(batch.end.offset, bytes.len() as u64 + 2);
+    }
+
+    #[test]
+    fn keeps_the_repository_key_that_the_file_prefix_names() {
+        let key = RepositoryKey::Git { object_format: ObjectFormat::Sha1, serial: [1; 12] };
+        let expected = xxhash_rust::xxh3::xxh3_128(&[&[3, 2, 0][..], &[1; 12]].concat());
+        assert_eq!(CacheKey::from_repository(&RepositoryId { group: GroupId(3), key }), CacheKey(expected));
     }
 }

@@ -54,8 +54,8 @@ pub(super) fn compute_checksum(entry: &[u8]) -> u32 {
 
 impl Snapshot {
     pub(super) fn new(key: SnapshotKey, path: PathBuf, file: File, file_size: u64) -> Self {
-        let (index, append_lock, bulk_lock, compacted_size, memory_size, is_retired, is_closed) =
-            Default::default();
+        let (index, bulk_lock, compacted_size, memory_size, is_retired, is_closed) = Default::default();
+        let append_lock = BatchPosition::from_path(&path).into();
         let (is_loaded, file_size) = ((file_size == 0).into(), file_size.into());
         Self {
             key,
