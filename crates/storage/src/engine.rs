@@ -67,11 +67,12 @@ impl Engine {
         if is_new {
             directory.begin_creation(seed)?;
         }
-        let space = SpaceMonitor::new(&options);
         // A new storage has no record of the erasures that snapshots may have missed, and the replay needs the reserve.
-        let keeps_snapshots = !is_new && space.measure_now().has_room(0, SpaceUse::TemporaryFile);
+        let keeps_snapshots =
+            !is_new && SpaceMonitor::new(&options).measure_now().has_room(0, SpaceUse::TemporaryFile);
         directory.prepare_subdirectories(keeps_snapshots)?;
-        let initial_space = space.measure_now();
+        let space = SpaceMonitor::new(&options);
+        let initial_space = space.measure_before_write(0);
         let options = initial_space.limit_log(options);
         let health = Arc::new(Health::new(&options, directory.clone()));
         let write_load = WriteLoad::default();
