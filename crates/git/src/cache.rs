@@ -7,6 +7,7 @@ use std::time::Duration;
 use foldhash::fast::RandomState;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
+use refquorum_types::encoding::encode_value;
 use refquorum_types::{ObjectId, RepositoryId};
 
 use crate::Object;
@@ -24,10 +25,9 @@ const MIN_INVENTORY_OBJECT_COUNT: u64 = 8192;
 pub struct CacheKey(pub u128);
 
 impl CacheKey {
+    /// An erasure finds the files of snapshots by this value, so it must not depend on the compiler, as `Hash` does.
     pub fn from_repository(repository: &RepositoryId) -> Self {
-        let mut hasher = xxhash_rust::xxh3::Xxh3Default::new();
-        repository.hash(&mut hasher);
-        Self(hasher.digest128())
+        Self(xxhash_rust::xxh3::xxh3_128(&encode_value(repository)))
     }
 }
 
@@ -99,9 +99,9 @@ impl ObjectCache {
         }
     }
 
-    /// Also keeps the trees of recent depth-1 clones in files.
+    /// Also keeps the trees of recent depth-1 clones in files, and opens those of earlier processes.
     pub fn enable_snapshots(self, options: SnapshotOptions) -> Self {
-        Self { snapshots: (options.disk_capacity_bytes > 0).then(|| SnapshotCache::new(options)), ..self }
+        Self { snapshots: Some(SnapshotCache::new(options)), ..self }
     }
 
     /// Deletes the snapshots that no clone has used for `max_idle_time`. Blocks on the file system.
@@ -115,7 +115,12 @@ impl ObjectCache {
         self.entries.retain(|item_key, _| item_key.0 != key);
         self.commit_changes.retain(|item_key, _| item_key.0 != key);
         self.packs.retain(|item_key, _| item_key.0 != key);
-        self.snapshots.iter().try_for_each(|snapshots| snapshots.erase_repository(key))
+        self.snapshots.iter().try_for_each(|snapshots| snapshots.erase_snapshots(Some(key)))
+    }
+
+    /// Durably deletes the snapshots of all repositories. Blocks on the file system.
+    pub fn erase_all_snapshots(&self) -> std::io::Result<()> {
+        self.snapshots.iter().try_for_each(|snapshots| snapshots.erase_snapshots(None))
     }
 
     pub fn has_snapshots(&self) -> bool {

@@ -7,6 +7,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
+use refquorum_git::SNAPSHOT_FILE_PREFIX;
 use tempfile::NamedTempFile;
 
 use crate::OpenError;
@@ -142,11 +143,15 @@ impl Directory {
         Ok(Some(Format { version, checksum_seed }))
     }
 
-    /// Creates the subdirectories and deletes leftover spool files.
-    pub fn prepare_subdirectories(&self) -> io::Result<()> {
+    /// Creates the subdirectories and deletes leftover spool files. Clone snapshots stay if `keeps_snapshots`.
+    pub fn prepare_subdirectories(&self, keeps_snapshots: bool) -> io::Result<()> {
         [&self.log, &self.data, &self.spool].into_iter().try_for_each(fs::create_dir_all)?;
         for entry in fs::read_dir(&self.spool)? {
-            let path = entry?.path();
+            let entry = entry?;
+            if keeps_snapshots && entry.file_name().to_string_lossy().starts_with(SNAPSHOT_FILE_PREFIX) {
+                continue;
+            }
+            let path = entry.path();
             if let Err(error) = remove_unused_file(&path) {
                 ignore_device_error(&path, error)?;
                 self.leftover_spool_files.lock().push(path);
