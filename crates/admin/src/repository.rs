@@ -27,6 +27,19 @@ pub enum RepositoryCommand {
         #[arg(long, value_name = "sha1|sha256", default_value = "sha1", value_parser = parse_object_format)]
         object_format: ObjectFormat,
     },
+    /// Create a repository whose default branch is a commit of another, without copying its packed history
+    Fork {
+        #[arg(value_name = "SOURCE_OWNER/SOURCE_NAME", value_parser = RepositoryName::parse_str)]
+        source: RepositoryName,
+        #[command(flatten)]
+        repository: NameArgument,
+        /// HEAD, a ref name or a full oid of the source
+        #[arg(long, value_name = "REVISION", default_value = "HEAD")]
+        revision: String,
+        /// The default is the source's
+        #[arg(long, value_name = "BRANCH")]
+        default_branch: Option<String>,
+    },
     /// Show a repository's settings and the state of each replica
     Show(NameArgument),
     /// List the repositories of an owner, or all of them
@@ -128,6 +141,11 @@ pub(crate) fn run_repository_command(
                 client.create_repository(&name, &RepositorySettings { default_branch, object_format })?;
             output.print_result(&summary, format_args!("created {name}"))
         }
+        RepositoryCommand::Fork { source, repository: NameArgument { name }, revision, default_branch } => {
+            let request = json!({"source": {"repository": source, "revision": revision}, "default_branch": default_branch});
+            let summary: Value = client.call_api_once(Method::PUT, &format!("repos/{name}"), &request)?;
+            output.print_result(&summary, format_args!("forked {source} to {name}"))
+        }
         RepositoryCommand::Show(NameArgument { name }) => show_repository(client, output, &name),
         RepositoryCommand::List { owner } => {
             let names = client.list_repositories(owner.as_deref())?;
@@ -173,10 +191,10 @@ pub(crate) fn run_repository_command(
         }
         RepositoryCommand::Purge { repository: NameArgument { name }, deleted_only } => {
             let path = format!("repos/{name}?purge=true&deleted_only={deleted_only}");
-            call_erasing_route::<Value>(|| {
+            let forks = call_erasing_route::<Option<ForkList>>(|| {
                 client.call_once_with_timeout(Method::DELETE, &path, &Value::Null, None)
             })?;
-            output.print_result(&json!({"name": name}), format_args!("purged {name}"))
+            forks.unwrap_or_default().print_result(output, json!({"name": name}), format!("purged {name}"))
         }
         RepositoryCommand::Gc { repository, retention: None } => {
             collect_garbage(client, output, &repository.name)
@@ -237,6 +255,28 @@ struct ReplicaErasure {
 #[derive(Deserialize)]
 struct Erasure {
     replicas: Vec<ReplicaErasure>,
+    #[serde(flatten)]
+    forks: ForkList,
+}
+
+/// The forks that may still hold erased objects.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct ForkList {
+    forks: Vec<String>,
+    deleted_forks: Vec<String>,
+}
+
+impl ForkList {
+    /// Prints the result of the erasure with the lists that are not empty.
+    fn print_result(self, output: Output, mut value: Value, mut text: String) -> Result<()> {
+        let lists = [("forks", "forks", self.forks), ("deleted_forks", "deleted forks", self.deleted_forks)];
+        for (field, label, names) in lists.into_iter().filter(|(_, _, names)| !names.is_empty()) {
+            text += &format!("\n\nThese {label} may still hold the objects:\n{}", names.join("\n"));
+            value[field] = json!(names);
+        }
+        output.print_result(&value, text)
+    }
 }
 
 /// A shorter retention would erase values that the operator wants to keep.
@@ -246,11 +286,15 @@ fn round_up_to_seconds(retention: Duration) -> u64 {
 
 fn erase_garbage(client: &Client, output: Output, name: &RepositoryName, retention: Duration) -> Result<()> {
     let request = json!({"retention_seconds": round_up_to_seconds(retention), "erase": true});
-    let Erasure { replicas } = call_erasing_route(|| {
+    let Erasure { replicas, forks } = call_erasing_route(|| {
         client.call_api_with_timeout(Method::POST, &format!("repos/{name}/gc"), &request, None)
     })?;
     let rows = replicas.iter().map(|row| [row.node.clone(), row.removed_object_count.to_string()]);
-    output.print_result(&json!({"collections": replicas}), format_table(["NODE", "REMOVED OBJECTS"], rows))
+    forks.print_result(
+        output,
+        json!({"collections": replicas}),
+        format_table(["NODE", "REMOVED OBJECTS"], rows),
+    )
 }
 
 #[derive(Serialize, Deserialize)]

@@ -153,7 +153,7 @@ async fn execute_call(cluster: &Cluster, call: &Call, origin: Origin) -> Result<
         Request::DeleteRepository => repositories.delete_repository(credential, name).await?,
         Request::UndeleteRepository => _ = repositories.undelete_repository(credential, name).await?,
         Request::PurgeRepository => {
-            repositories.purge_repositories(credential, name, PurgeScope::All).await?
+            repositories.purge_repositories(credential, name, PurgeScope::All).await?;
         }
         Request::RenameRepository { new_name } => {
             repositories.rename_repository(credential, name, &parse_name(new_name)).await?

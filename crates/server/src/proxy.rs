@@ -19,6 +19,7 @@ use crate::idempotency::IDEMPOTENCY_KEY_HEADER;
 pub(crate) const CONFIRM_EXPIRY_HEADER: HeaderName = HeaderName::from_static("refquorum-confirm-expiry");
 /// Marks the refusal of a node that is shutting down, which another replica would not repeat.
 pub(crate) const SHUTDOWN_HEADER: HeaderName = HeaderName::from_static("refquorum-shutdown");
+pub(crate) const PREFER_HEADER: HeaderName = HeaderName::from_static("prefer");
 /// Hot repositories leave the rest of the node's limit on proxied requests to the others.
 static HOT_LIMIT: ProxyLimit = ProxyLimit::new(3584, "requests to hot repositories");
 
@@ -47,6 +48,7 @@ pub(crate) async fn forward_call(
             RANGE,
             GIT_PROTOCOL_HEADER,
             IDEMPOTENCY_KEY_HEADER,
+            PREFER_HEADER,
             const { HeaderName::from_static(SIGNATURE_HEADER) },
         ] {
             if let Some(value) = call.head.headers.get(&name) {

@@ -68,7 +68,9 @@ impl Client {
         }
         let (key, mut unknown_outcome) = (format!("{:032x}", rand::random::<u128>()), None);
         let result = self.run_with_failover(is_retryable, |url| {
-            let builder = Request::builder().header("Idempotency-Key", &key);
+            // A purge then lists the forks.
+            let builder =
+                Request::builder().header("Idempotency-Key", &key).header("Prefer", "return=representation");
             self.send_built_request(builder, url, &method, path, body, timeout).inspect_err(|error| {
                 match error.downcast_ref::<RequestError>().filter(|error| error.may_have_effect()) {
                     Some(RequestError::Status { message, .. }) => unknown_outcome = Some(message.clone()),

@@ -222,7 +222,7 @@ impl ObjectTransfer {
     }
 
     /// Wakes the fetches that wait for `own_fetch`. After a success, stores the attachments that it has made complete.
-    async fn finish_transfer(
+    pub(super) async fn finish_transfer(
         &self,
         target: &Arc<TransferTarget>,
         own_fetch: watch::Sender<()>,

@@ -4,6 +4,7 @@ pub(crate) mod attachment;
 pub(crate) mod disk_space;
 pub(crate) mod division;
 pub(crate) mod fetch;
+pub(crate) mod fork_objects;
 pub(crate) mod insertion_gate;
 mod pack_copy;
 pub(crate) mod pack_stream;
@@ -63,6 +64,7 @@ pub(crate) struct TransferTarget {
     transfers: Transfers,
     pub deferred_attachments: DeferredAttachments,
     pub gate: InsertionGate,
+    fork_permits: Semaphore,
 }
 
 impl Service for ObjectTransfer {
@@ -132,6 +134,7 @@ impl ObjectTransfer {
             transfers: Transfers::default(),
             deferred_attachments: DeferredAttachments::new(self.deferred_bytes.clone()),
             gate: InsertionGate::default(),
+            fork_permits: Semaphore::new(fork_objects::MAX_CONCURRENT_FORK_COUNT),
         })
     }
 

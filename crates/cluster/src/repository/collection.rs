@@ -7,7 +7,7 @@ use refquorum_types::ObjectId;
 
 use crate::collector::collection::CollectionMode;
 use crate::collector::erasure::{COLLECTION_POLL_INTERVAL, ReplicaErasure};
-use crate::{ConfirmedRepository, Error, Repository, Result};
+use crate::{ConfirmedRepository, Error, ForkNames, Repository, Result};
 
 impl ConfirmedRepository {
     /// Removes this replica's unreachable objects, frees their space and returns their count. Values that a
@@ -26,8 +26,11 @@ impl ConfirmedRepository {
     }
 
     /// Like [`Self::collect_garbage`] on every replica, after which no node has the bytes of a removed object.
-    /// Returns the replicas in the order of their names.
-    pub async fn erase_garbage(&self, retention: Option<Duration>) -> Result<Vec<ReplicaErasure>> {
+    /// Returns the replicas in the order of their names, and the forks.
+    pub async fn erase_garbage(
+        &self,
+        retention: Option<Duration>,
+    ) -> Result<(Vec<ReplicaErasure>, ForkNames)> {
         let candidates = self.list_erasure_candidates().await?;
         self.truncate_history(retention, true).await?;
         let result = self.repositories.collector.erase_garbage(vec![self.get_id().clone()], retention).await;
@@ -35,7 +38,12 @@ impl ConfirmedRepository {
         if let Err(error) = self.record_erased_values(candidates).await {
             tracing::warn!(repository = ?self.get_id(), %error, "cannot record the erased values");
         }
-        result.map_err(|failures| Error::OutcomeUnknown(format!("{failures}; repeat the collection")))
+        let erasures =
+            result.map_err(|failures| Error::OutcomeUnknown(format!("{failures}; repeat the collection")))?;
+        let forks = self.repositories.erase_interrupted_forks(vec![self.get_id().clone()]).await;
+        forks.map(|forks| (erasures, forks)).map_err(|error| {
+            Error::OutcomeUnknown(format!("the check of the forks failed: {error}; repeat the collection"))
+        })
     }
 }
 

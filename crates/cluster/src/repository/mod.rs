@@ -27,6 +27,8 @@ use std::sync::atomic::AtomicBool;
 use refquorum_types::{RepositoryId, RepositoryName};
 
 use self::catalog::NameCache;
+pub use self::catalog::forks::ForkSource;
+pub use self::catalog::forks::erasure::ForkNames;
 pub use self::catalog::receipts::CatalogRequest;
 pub use self::catalog::renamed::RenamedPage;
 pub use self::catalog::{PurgeScope, RepositorySettings};
@@ -80,6 +82,8 @@ impl Service for Repositories {
         );
         router.add_rpc::<history::erased_values::ConfirmCompleteness>(&self.replicas);
         router.add_rpc::<catalog::expiry::CheckExpiry>(self);
+        router.add_rpc::<catalog::forks::erasure::FindForks>(self);
+        router.add_rpc::<catalog::forks::staging::StageFork>(self);
         router.add_rpc::<catalog::name_check::ListCheckedGroups>(self);
         router.add_rpc::<catalog::nameless::FindCreationNames>(self);
         router.add_rpc::<catalog::receipts::SweepReceipts>(self);

@@ -13,6 +13,7 @@ mod cursor;
 pub(crate) mod divergences;
 pub(crate) mod events;
 pub(crate) mod files;
+mod forks;
 mod json_object;
 pub(crate) mod log;
 pub(crate) mod merges;

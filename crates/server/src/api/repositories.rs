@@ -16,9 +16,11 @@ use refquorum_types::{
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
+use super::forks::{ForkList, SourceRequest, create_fork};
 use super::parse_branch_name;
 use crate::call::{Call, parse_repository_name};
 use crate::error::{Error, Result};
+use crate::proxy::PREFER_HEADER;
 use crate::response::{Response, build_empty_response, build_json_response};
 use crate::token::{Operation, parse_patterns};
 
@@ -30,7 +32,7 @@ const EXISTENCE_CHECK_TIMEOUT: Duration = Duration::from_millis(250);
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct CreateRepositoryRequest {
-    /// The default is `main`.
+    /// The default is `main`, or that of `source`.
     default_branch: Option<String>,
     /// `sha1`, the default, or `sha256`.
     #[schema(value_type = Option<String>)]
@@ -38,6 +40,8 @@ struct CreateRepositoryRequest {
     /// `importing` or `restoring` marks the repository as incomplete, so that it is not exported.
     #[schema(value_type = Option<String>)]
     transfer_state: Option<TransferState>,
+    /// Creates a fork, whose default branch is this commit. Needs cluster version 7.
+    source: Option<SourceRequest>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -108,13 +112,23 @@ fn build_summary(name: &RepositoryName, default_branch: &RefName, format: Object
     }
 }
 
-/// Create a repository. Needs an admin token or the operation `create`.
+/// Create a repository or a fork. Needs an admin token or the operation `create`, and for the source `read`.
 #[utoipa::path(put, path = "/repos/{owner}/{name}", request_body = Option<CreateRepositoryRequest>, responses(
     (status = 201, description = "Created", body = RepositorySummary),
 ))]
 pub(crate) async fn create_repository(call: &Call<'_>, name: &str) -> Result<Response> {
     let name = parse_repository_name(name).map_err(Error::from_invalid)?;
     let request: CreateRepositoryRequest = call.parse_json().await?;
+    if let Some(source) = request.source {
+        if request.transfer_state.is_some() {
+            return Err(Error::from_invalid("source and transfer_state exclude each other"));
+        }
+        let default_branch = request.default_branch.as_deref().map(parse_branch_name).transpose()?;
+        let settings =
+            Box::pin(create_fork(call, &name, source, default_branch, request.object_format)).await?;
+        let summary = build_summary(&name, &settings.default_branch, settings.object_format);
+        return Ok(build_json_response(StatusCode::CREATED, &summary));
+    }
     let settings = RepositorySettings {
         default_branch: parse_branch_name(request.default_branch.as_deref().unwrap_or("main"))?,
         object_format: request.object_format.unwrap_or_default(),
@@ -247,7 +261,11 @@ pub(crate) async fn update_repository(call: &Call<'_>, name: &str) -> Result<Res
     ("purge" = Option<bool>, Query, description = "Permanently delete the repository and all that were \
         deleted under its name, and erase their objects from every node"),
     ("deleted_only" = Option<bool>, Query, description = "With `purge`: keep the repository that has the name now"),
-), responses((status = 204, description = "Deleted")))]
+    ("Prefer" = Option<String>, Header, description = "With `purge`: `return=representation` lists the forks"),
+), responses(
+    (status = 200, description = "Purged, with `Prefer: return=representation`", body = ForkList),
+    (status = 204, description = "Deleted"),
+))]
 pub(crate) async fn delete_repository(call: &Call<'_>, name: &str) -> Result<Response> {
     let (name, repositories) = (parse_repository_name(name)?, &call.server.cluster.repositories);
     let parse_flag = |name| call.parse_parameter(name).map(Option::unwrap_or_default);
@@ -256,13 +274,20 @@ pub(crate) async fn delete_repository(call: &Call<'_>, name: &str) -> Result<Res
         call.claims.check_admin()?;
     }
     let request = call.build_catalog_request().await?;
-    match (is_purge, parse_flag("deleted_only")?) {
-        (false, false) => repositories.delete_repository(request, &name).await?,
+    let scope = match (is_purge, parse_flag("deleted_only")?) {
+        (false, false) => {
+            repositories.delete_repository(request, &name).await?;
+            return Ok(build_empty_response());
+        }
         (false, true) => return Err(Error::from_invalid("deleted_only=true needs purge=true")),
-        (true, false) => repositories.purge_repositories(request, &name, PurgeScope::All).await?,
-        (true, true) => repositories.purge_repositories(request, &name, PurgeScope::DeletedOnly).await?,
-    }
-    Ok(build_empty_response())
+        (true, false) => PurgeScope::All,
+        (true, true) => PurgeScope::DeletedOnly,
+    };
+    let forks = repositories.purge_repositories(request, &name, scope).await?;
+    Ok(match call.head.headers.get(PREFER_HEADER).is_some_and(|value| value == "return=representation") {
+        true => build_json_response(StatusCode::OK, &ForkList::from(forks)),
+        false => build_empty_response(),
+    })
 }
 
 /// Restore the repository that was last deleted under a name. Its earlier tokens stay invalid. Needs an admin token or the operation `delete`.
@@ -454,6 +479,9 @@ struct CollectionResult {
     /// Present only with `erase`.
     #[serde(skip_serializing_if = "Option::is_none")]
     replicas: Option<Vec<ReplicaCollection>>,
+    /// Present only with `erase`.
+    #[serde(flatten)]
+    forks: Option<ForkList>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -476,7 +504,7 @@ pub(crate) async fn collect_garbage(call: &Call<'_>, name: &str) -> Result<Respo
     let repository = repository.confirm_write(call.credential).await?;
     let retention = request.retention_seconds.map(Duration::from_secs);
     let result = if request.erase {
-        let erasures = repository.erase_garbage(retention).await?;
+        let (erasures, forks) = repository.erase_garbage(retention).await?;
         let convert_erasure =
             |ReplicaErasure { node, removed_object_count }| ReplicaCollection { node, removed_object_count };
         CollectionResult {
@@ -486,11 +514,13 @@ pub(crate) async fn collect_garbage(call: &Call<'_>, name: &str) -> Result<Respo
                 .max()
                 .unwrap_or(0),
             replicas: Some(erasures.into_iter().map(convert_erasure).collect()),
+            forks: Some(forks.into()),
         }
     } else {
         CollectionResult {
             removed_object_count: repository.collect_garbage(retention).await?,
             replicas: None,
+            forks: None,
         }
     };
     Ok(build_json_response(StatusCode::OK, &result))

@@ -148,6 +148,22 @@ impl DataFiles {
         Ok(file)
     }
 
+    /// Returns a new number for the immutable `file`. The caller syncs the directory before a record names it.
+    pub fn link_file(&self, file: u64) -> io::Result<u64> {
+        let link = self.allocate_file();
+        fs::hard_link(self.get_path(file), self.get_path(link)).map(|()| link)
+    }
+
+    /// Replaces the immutable `file` by a copy, which has no other link. The caller keeps `file` from being deleted.
+    pub fn replace_inode(&self, file: u64, spool_directory: &Path) -> io::Result<()> {
+        let copy = TemporaryFile::create_file(spool_directory)?;
+        io::copy(&mut File::open(self.get_path(file))?, &mut copy.as_file())?;
+        copy.as_file().sync_all()?;
+        copy.rename_file(&self.get_path(file))?;
+        self.descriptors.remove(&file);
+        Ok(())
+    }
+
     pub fn open_file(&self, file: u64) -> io::Result<Arc<File>> {
         let result =
             self.descriptors.get_or_insert_with(&file, || File::open(self.get_path(file)).map(Arc::new));

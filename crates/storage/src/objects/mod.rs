@@ -1,6 +1,6 @@
 //! The objects of one repository: lookups through the overlay, the entry cache, the index and the packs.
 //!
-//! Locks are taken in this order: `maintenance_lock`, `removal_lock`, `bulk_insert_lock`, `overlay` or `packs`, others.
+//! Locks are taken in this order: `sharing_lock`, `maintenance_lock`, `removal_lock`, `bulk_insert_lock`, `overlay` or `packs`, others.
 
 mod admission;
 mod census;
@@ -72,6 +72,8 @@ pub struct ObjectStore {
     pins: SpinningMutex<PinTable>,
     /// `None` until the first use.
     packs: parking_lot::RwLock<Option<Arc<PackSet>>>,
+    /// Makes concurrent forks wait for the one that packs their history.
+    sharing_lock: BlockingLock,
     /// Held by a collection, a step of packing, a repair or a removal.
     maintenance_lock: BlockingLock,
     /// Shared by insertions and moves, so that no removal comes between their lookups and their record.
@@ -92,6 +94,7 @@ impl ObjectStore {
                 overlay: SpinningLock::default(),
                 pins: SpinningMutex::default(),
                 packs: parking_lot::RwLock::default(),
+                sharing_lock: BlockingLock::default(),
                 maintenance_lock: BlockingLock::default(),
                 removal_lock: BlockingLock::default(),
                 bulk_insert_lock: BlockingLock::default(),

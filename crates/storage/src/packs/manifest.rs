@@ -41,6 +41,9 @@ pub struct PackRecord {
     pub tip: Option<ObjectId>,
     /// Empty unless the pack is a segment.
     pub commit_sample: Vec<SampledCommit>,
+    /// Set for a segment that a fork has from its source. It is not merged, because that would copy it for each fork.
+    #[serde(with = "refquorum_types::added_field")]
+    pub is_linked: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -112,10 +115,12 @@ impl Manifest {
 
     /// Returns adjacent packs of one kind that fit into `max_size`, and of which the first is at most half.
     pub fn select_merge(&self, max_size: PackSize) -> Option<Range<usize>> {
-        self.packs.iter().enumerate().find_map(|(start, first)| {
+        self.packs.iter().enumerate().filter(|(_, first)| !first.is_linked).find_map(|(start, first)| {
             let (mut end, mut total_size) = (start + 1, first.get_size());
-            while let Some(next) =
-                self.packs.get(end).filter(|next| next.tip.is_some() == first.tip.is_some())
+            while let Some(next) = self
+                .packs
+                .get(end)
+                .filter(|next| next.tip.is_some() == first.tip.is_some() && !next.is_linked)
                 && let size = [total_size, next.get_size()].into_iter().sum::<PackSize>()
                 && size.get_fraction(max_size) <= 1.0
             {

@@ -13,7 +13,7 @@ use super::receipts::{CatalogRequest, CatalogResult};
 use super::resolution::ObservedRoot;
 use super::{MAX_ATTEMPT_COUNT, RepositorySettings, build_contention_error};
 use crate::tables::registers::catalog::{RepositoryState, Root, RootRecord};
-use crate::{Credential, Error, Repositories, Result};
+use crate::{Credential, Error, ForkNames, Repositories, Result};
 
 /// The repositories of a name that a purge removes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,7 +104,7 @@ impl Repositories {
     }
 
     /// Permanently deletes the repositories of `name`, and erases their objects from every disk. If a node could
-    /// not erase them, the purge has taken effect but fails, and a repetition completes it.
+    /// not erase them, the purge has taken effect but fails, and a repetition completes it. Returns their forks.
     ///
     /// A client can observe that a repository is purged only when it is the top of the stack and the name is free.
     /// All below it were purged earlier, so the purge appears atomic, even if it stops halfway.
@@ -113,7 +113,7 @@ impl Repositories {
         request: impl Into<CatalogRequest>,
         name: &RepositoryName,
         scope: PurgeScope,
-    ) -> Result<()> {
+    ) -> Result<ForkNames> {
         let request @ CatalogRequest { credential, .. } = request.into();
         self.start_receipt_sweep(request, name)?;
         'attempts: for _ in 0..MAX_ATTEMPT_COUNT {
@@ -164,11 +164,14 @@ impl Repositories {
         credential: Credential,
         name: &RepositoryName,
         top: RepositoryId,
-    ) -> Result<()> {
-        let chain = self.read_deleted_chain(name, Some(top)).await?.into_iter();
+    ) -> Result<ForkNames> {
+        let chain = self.read_deleted_chain(name, Some(top.clone())).await?.into_iter();
         let purged = chain.filter(|(root, _)| root.value.is_permanently_deleted());
         let purged: Vec<_> = purged.map(|(root, _)| root.repository).rev().collect();
-        if purged.is_empty() { Ok(()) } else { self.erase_purged(credential, name, purged).await }
+        if purged.is_empty() {
+            return self.erase_interrupted_forks(vec![top]).await;
+        }
+        self.erase_purged(credential, name, purged).await
     }
 
     /// Returns the repositories of `name` as of one moment, newest first, or `None` after a concurrent change.
@@ -238,7 +241,7 @@ impl Repositories {
         credential: Credential,
         name: &RepositoryName,
         purged: Vec<RepositoryId>,
-    ) -> Result<()> {
+    ) -> Result<ForkNames> {
         for repository in &purged {
             self.count_erasure(credential, repository).await.map_err(|error| {
                 Error::OutcomeUnknown(format!("{name} is purged, but not erased: {error}; repeat the purge"))
@@ -247,6 +250,11 @@ impl Repositories {
         self.collector.erase_garbage(purged.clone(), None).await.map_err(|failures| {
             Error::OutcomeUnknown(format!(
                 "{name} is purged, but {failures}; repeat the purge, with deleted_only if the name is in use again"
+            ))
+        })?;
+        let forks = self.erase_interrupted_forks(purged.clone()).await.map_err(|error| {
+            Error::OutcomeUnknown(format!(
+                "{name} is purged, but the check of its forks failed: {error}; repeat the purge, with deleted_only if the name is in use again"
             ))
         })?;
         let remove_records = async {
@@ -260,6 +268,6 @@ impl Repositories {
         if let Err(error) = remove_records.await {
             tracing::debug!(%name, %error, "cannot remove the records of purged repositories");
         }
-        Ok(())
+        Ok(forks)
     }
 }

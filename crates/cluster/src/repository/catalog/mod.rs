@@ -7,6 +7,7 @@
 
 mod deletion;
 pub(crate) mod expiry;
+pub(crate) mod forks;
 pub(crate) mod name_check;
 pub(crate) mod name_repair;
 pub(crate) mod nameless;
@@ -237,6 +238,7 @@ impl Repositories {
             has_only_valid_objects: true,
             initial_transfer_state,
             former_names: None,
+            is_fork: false,
         };
         let mut record = RootRecord {
             entry,

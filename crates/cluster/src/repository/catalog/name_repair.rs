@@ -72,6 +72,7 @@ pub(super) fn build_substitute_record(repository: &RepositoryId, name: Repositor
         has_only_valid_objects: false,
         initial_transfer_state: None,
         former_names: None,
+        is_fork: false,
     };
     RootRecord { entry, state: RepositoryState::Live, settings: MutableSettings::default(), receipt: None }
 }

@@ -46,6 +46,7 @@ fn list_root_changes(old: &Root, new: &RootRecord, skips_versions: bool) -> Vec<
         _ => entry.rename_nonce != old_record.and_then(|old| old.entry.rename_nonce),
     };
     let changes = [
+        (entry.is_fork && matches!(old, Root::Unchanged { .. }), EventKind::Created),
         (is_live && is_undeleted, EventKind::Undeleted),
         (is_live && is_renamed, EventKind::Renamed),
         (is_live && (skips_versions || new.settings != old.get_settings(entry)), EventKind::Changed),
@@ -127,7 +128,12 @@ fn classify_change(
             let record = new.get_record()?;
             let build_root_event = |kind| {
                 let names = record.entry.former_names.as_ref().filter(|_| kind == EventKind::Renamed);
-                Event { previous_name: names.map(|names| names.previous.clone()), ..build_event(kind) }
+                let mut event =
+                    Event { previous_name: names.map(|names| names.previous.clone()), ..build_event(kind) };
+                if kind == EventKind::Created {
+                    event.repository_name = Some(record.entry.get_creation_name().clone());
+                }
+                event
             };
             Some(list_root_changes(&old, record, skips_versions).into_iter().map(build_root_event).collect())
         }

@@ -51,7 +51,7 @@ pub(crate) struct CatalogEntry {
     pub(crate) predecessor: Option<RepositoryId>,
     #[serde(with = "refquorum_types::added_field")]
     pub(crate) undelete_count: u64,
-    /// Unique to one attempt to undelete the repository, so that no entry is ever written twice.
+    /// Unique to one attempt to undelete the repository or to name a fork, so that no entry is ever written twice.
     #[serde(with = "refquorum_types::added_field")]
     pub(crate) undelete_nonce: u64,
     /// Omits the renames under disk formats 2 and 3.
@@ -66,6 +66,9 @@ pub(crate) struct CatalogEntry {
     /// For events. It omits the renames before cluster version 7.
     #[serde(with = "refquorum_types::added_field")]
     pub(crate) former_names: Option<FormerNames>,
+    /// A fork is in the group of its source, and exists only once its root has a record. Needs cluster version 7.
+    #[serde(with = "refquorum_types::added_field")]
+    pub(crate) is_fork: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,7 +80,7 @@ pub(crate) struct FormerNames {
 #[cfg(test)]
 refquorum_golden::register_type!("catalog-entry", CatalogEntry);
 
-/// The value of the root register. It is absent until the first rename, deletion or change of the settings.
+/// The value of the root register. Except in a fork, it is absent until the first rename, deletion or change of the settings.
 /// Each `nonce` makes a value unique, so that a rewrite fails the renames and undeletions in progress.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Root {
@@ -171,7 +174,9 @@ impl Root {
 
     pub fn validates_entry(&self, entry: &CatalogEntry) -> bool {
         match self {
-            Self::Unchanged { .. } => entry.rename_nonce.is_none() && entry.undelete_count == 0,
+            Self::Unchanged { .. } => {
+                entry.rename_nonce.is_none() && entry.undelete_count == 0 && !entry.is_fork
+            }
             Self::Named { name, .. } => *name == entry.name && entry.undelete_count == 0,
             Self::Recorded { record, .. } => {
                 record.state == RepositoryState::Live && record.entry.is_equivalent(entry)

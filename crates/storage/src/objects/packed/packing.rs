@@ -237,7 +237,7 @@ impl ObjectStore {
     }
 
     /// Adds the youngest branch pack, or with a branch and a tip the youngest segment.
-    fn add_pack(
+    pub(super) fn add_pack(
         &self,
         source: &MaintenanceSource<'_>,
         plan: PackPlan,

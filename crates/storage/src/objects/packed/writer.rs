@@ -29,7 +29,7 @@ pub(super) struct ManifestUpdate<'a> {
     /// See [`crate::record::Header::ReplacePacks`].
     pub packed_young_bytes: u64,
     /// Deleted on drop.
-    uncommitted_files: Vec<u64>,
+    pub uncommitted_files: Vec<u64>,
 }
 
 struct CheckedFile<'a> {
@@ -111,7 +111,8 @@ impl<'a> ManifestUpdate<'a> {
             Ok((written.map_err(convert_git_error)?, output.finish_checksums()))
         })?;
         let (index, layout) = self.write_index(written.plan.iterate_entries(), &checksums)?;
-        Ok(Some(PackRecord { data, ranges: written.ranges, index, layout, tip, commit_sample: Vec::new() }))
+        let (ranges, commit_sample) = (written.ranges, Vec::new());
+        Ok(Some(PackRecord { data, ranges, index, layout, tip, commit_sample, is_linked: false }))
     }
 
     pub fn write_index<'b>(
