@@ -35,6 +35,7 @@ mod export_generations;
 mod failures;
 mod fetch;
 mod follow_tags;
+mod forks;
 mod git_differential;
 mod git_limits;
 mod git_messages;

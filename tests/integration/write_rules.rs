@@ -171,6 +171,7 @@ fn rules_and_new_tokens_need_cluster_version_7() {
         ("POST", "tokens", json!({"repository": remote.name, "subject": "agent"}), 201),
         ("POST", "tokens", json!({"repository": remote.name, "land": [MAIN]}), 201),
         ("POST", "tokens/service", json!({"owners": ["tests"], "operations": ["read"]}), 201),
+        ("PUT", "repos/tests/fork", json!({"source": {"repository": remote.name}}), 201),
     ];
     let records_token_id = |ref_name: &str| {
         remote.create_commit(EAST_1, &build_file_commit(ref_name, None, "1"));

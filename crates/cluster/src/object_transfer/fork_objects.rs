@@ -1,22 +1,25 @@
-//! Gives a fork the objects of its first commit from the local replica of its source.
+//! Gives a fork the objects of its first commit from the local replica of its source, and keeps
+//! their files shared when a replica copies the fork from a peer.
 
 use std::io::{BufWriter, Write};
 use std::sync::Arc;
 
+use futures_util::future::OptionFuture;
 use refquorum_git::{ShortagePolicy, charge_peer_pack, read_peer_pack, write_peer_pack};
-use refquorum_storage::Pin;
-use refquorum_types::{ObjectId, RefName};
+use refquorum_storage::{OfferedPack, Pin};
+use refquorum_types::{ClusterVersion, NodeId, ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::fetch::MAX_LOGGED_PACK_SIZE;
+use super::fetch::{MAX_LOGGED_PACK_SIZE, Purpose};
+use super::pack_copy::OfferPacks;
 use super::{ObjectTransfer, TransferTarget};
 use crate::NodeContext;
 use crate::environment::BlockingPool;
-use crate::rpc::RpcResult;
+use crate::rpc::{RpcResult, Service};
 
 /// The forks of one source for which a node links and copies objects at once. Each occupies a thread.
-pub(super) const MAX_CONCURRENT_FORK_COUNT: usize = 32;
+pub(crate) const MAX_CONCURRENT_FORK_COUNT: usize = 32;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ForkContent {
@@ -101,5 +104,49 @@ impl ObjectTransfer {
         let input = charge_peer_pack(file.get_content().open_range(0..size), &reservation)?;
         let pack = read_peer_pack(input, MAX_LOGGED_PACK_SIZE, &self.pack_limits.temporary_directory)?;
         Ok(fork.objects.insert_pushed_pack(pack, None).map(drop)?)
+    }
+}
+
+impl ObjectTransfer {
+    /// Starts a replica without packs with the segments that it shares with other repositories on `source`, so that
+    /// this node stores them once too. Returns a pin of them. A failure only leaves more objects to fetch.
+    pub(crate) async fn copy_shared_segments(
+        self: &Arc<Self>,
+        target: &Arc<TransferTarget>,
+        source: NodeId,
+        erasure_count: u64,
+        purpose: Purpose,
+    ) -> Option<Pin> {
+        if !self.context.has_version(ClusterVersion::V7) {
+            return None;
+        }
+        let copy_segments = async {
+            let _permit = target.gate.acquire_permit()?;
+            let mut offers = self.call_node(source, OfferPacks(target.id.clone(), erasure_count)).await?;
+            offers.retain(|offer| offer.get_tip().is_some());
+            let pin =
+                self.pin_objects(target, offers.iter().filter_map(OfferedPack::get_tip).collect()).await?;
+            let linked_count = offers.iter().take_while(|offer| offer.is_linked()).count();
+            if offers.is_empty() || (linked_count == 0 && matches!(purpose, Purpose::CatchUp)) {
+                return Ok(None);
+            }
+            // The other forks of the source wait for the first download, and then link its files.
+            let _guard = OptionFuture::from((linked_count > 0).then(|| self.shared_copy_lock.lock())).await;
+            let (objects, task_offers) = (target.objects.clone(), offers.clone());
+            let link_segments = move || objects.link_offered_segments(&task_offers);
+            let Some((local_count, mut installed)) = self.context.run_blocking(link_segments).await? else {
+                return Ok(None);
+            };
+            for offer in offers.into_iter().take(linked_count).skip(local_count) {
+                let (pack, objects) =
+                    (self.download_pack(target, source, offer, purpose).await?, target.objects.clone());
+                installed = self.context.run_blocking(move || objects.install_pack(pack, installed)).await?;
+            }
+            RpcResult::Ok(Some(pin))
+        };
+        copy_segments.await.unwrap_or_else(|error| {
+            tracing::info!(repository = ?target.id, %source, %error, "cannot copy the shared segments");
+            None
+        })
     }
 }

@@ -54,6 +54,8 @@ pub(crate) struct ObjectTransfer {
     low_disks: disk_space::LowDisks,
     /// Has one permit for each byte that deferred attachments may still take.
     deferred_bytes: Arc<Semaphore>,
+    /// Held by the copy of the segments that a fork has from its source.
+    shared_copy_lock: tokio::sync::Mutex<()>,
 }
 
 /// The objects of one repository, and those on their way to it.
@@ -64,7 +66,7 @@ pub(crate) struct TransferTarget {
     transfers: Transfers,
     pub deferred_attachments: DeferredAttachments,
     pub gate: InsertionGate,
-    fork_permits: Semaphore,
+    pub fork_permits: Semaphore,
 }
 
 impl Service for ObjectTransfer {
@@ -122,6 +124,7 @@ impl ObjectTransfer {
             low_disks: Default::default(),
             copy_throttle: Throttle::new(config.copy_rate),
             deferred_bytes: Arc::new(Semaphore::new(MAX_DEFERRED_BYTES)),
+            shared_copy_lock: Default::default(),
             context,
         })
     }

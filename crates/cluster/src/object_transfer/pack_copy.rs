@@ -23,7 +23,7 @@ const LOCAL_SHARE_DIVISOR: u64 = 4;
 /// A change of the files' format needs a new path. Packs have unreachable objects too, so a replica offers none until it
 /// has collected for the erasure count.
 #[derive(Serialize, Deserialize)]
-pub(super) struct OfferPacks(RepositoryId, u64);
+pub(super) struct OfferPacks(pub RepositoryId, pub u64);
 
 impl Rpc for OfferPacks {
     const PATH: &'static str = "/offer-packs";
@@ -74,7 +74,7 @@ impl ObjectTransfer {
         Ok(Some(pin))
     }
 
-    async fn download_pack(
+    pub(super) async fn download_pack(
         self: &Arc<Self>,
         target: &TransferTarget,
         source: NodeId,

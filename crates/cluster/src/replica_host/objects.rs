@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::{Event, ReplicaHandle, ReplicaHost};
 use crate::object_transfer::disk_space::{FULL_DISK_RETRY_DELAY, is_storage_full};
+use crate::object_transfer::fetch::Purpose;
 use crate::object_transfer::pushed_pack::PushedPackId;
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::{PackStreams, Result};
@@ -132,6 +133,18 @@ impl ReplicaHost {
     /// Performs a fetch of the replica, and reports its end.
     pub(super) async fn run_fetch(self: Arc<Self>, handle: Arc<ReplicaHandle>, request: FetchRequest) {
         let FetchRequest { kind, source, wants, haves } = request;
+        let mut _segments_pin = None;
+        // A replica without a ref may have missed the creation of a fork.
+        if matches!(kind, FetchKind::Merge) && list_common_tips(&handle).is_empty() {
+            let (target, _permit) = (&handle.transfer, self.transfer.wait_for_fetch_permit(source).await);
+            let copy = self.transfer.copy_shared_segments(
+                target,
+                source,
+                target.gate.get_erasure_count(),
+                Purpose::CatchUp,
+            );
+            _segments_pin = Box::pin(copy).await;
+        }
         let result = self.fetch_objects(&handle, source, wants, haves, false).await;
         if result.as_ref().is_err_and(|error| is_storage_full(&**error)) {
             match kind {

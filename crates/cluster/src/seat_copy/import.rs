@@ -111,6 +111,7 @@ impl Importer<'_> {
         for _ in 0..MAX_SNAPSHOT_COUNT {
             let mut import = self.plan_import(repository, self.fetch_copies(repository).await?).await?;
             if previous_wants.is_none() && !import.pin.is_complete() {
+                pins.extend(self.copy_shared_segments(&import).await);
                 pins.extend(self.copy_packs(&mut import).await?);
             }
             let haves = previous_wants.unwrap_or_else(|| list_haves(&import.handle, &import.copies));
@@ -206,6 +207,16 @@ impl Importer<'_> {
         });
         import.pin = transfer.pin_objects(target, import.wants.clone()).await?;
         Ok(pin)
+    }
+
+    async fn copy_shared_segments(&self, import: &Import) -> Option<Pin> {
+        let (source, purpose) =
+            (self.sources.assumptions[0].0, Purpose::Copy { is_throttled: self.is_throttled });
+        let erasure_count = Horizon::from_snapshots((&*import.handle, &import.copies)).erasure_count;
+        self.driver
+            .transfer
+            .copy_shared_segments(&import.handle.transfer, source, erasure_count, purpose)
+            .await
     }
 
     /// Fetches the absent objects that `source` has. `haves` are likely ancestors.

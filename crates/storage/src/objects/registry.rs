@@ -15,6 +15,8 @@ use super::{ObjectStore, OidSet};
 use crate::log::Log;
 use crate::record::Record;
 
+const MAX_SEGMENT_OWNER_COUNT: usize = 16_384;
+
 type CacheKey = (RepositoryId, ObjectId);
 /// Includes an estimate of the cache's own bytes per entry.
 const CACHED_ENTRY_BYTES: usize = size_of::<(CacheKey, StoredEntry)>() + 48;
@@ -32,6 +34,8 @@ pub struct StoreRegistry {
     pub entry_cache: Cache<CacheKey, StoredEntry>,
     /// The results of lookups in packs, by manifest version and oid.
     pub packed_entry_cache: Cache<(u64, ObjectId), Option<StoredEntry>>,
+    /// The repository that has last got a segment from a copy. It may have replaced that since.
+    pub segment_owners: Cache<crate::packs::SegmentKey, RepositoryId>,
     /// The records in the overlays, in log order. Each keeps its store open. `None` after shutdown.
     evictions: Mutex<Option<VecDeque<Eviction>>>,
     /// The oids of all `evictions`. It changes only under their lock.
@@ -77,6 +81,7 @@ impl StoreRegistry {
             stores: Mutex::default(),
             entry_cache,
             packed_entry_cache: Cache::new(capacity.div_ceil(4)),
+            segment_owners: Cache::new(MAX_SEGMENT_OWNER_COUNT),
             reencoding_requests: Mutex::default(),
             evictions: Mutex::new(Some(VecDeque::new())),
             overlay_oid_count: AtomicUsize::new(0),

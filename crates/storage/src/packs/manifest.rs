@@ -7,6 +7,9 @@ use refquorum_git::packed::{PackRanges, PackSize, SampleSpacing, SampledCommit};
 use refquorum_types::{ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 
+/// The hash seed, the tip, the length and the checksum of a segment.
+pub type SegmentKey = (u64, ObjectId, u64, u32);
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
     /// An otherwise unused file number, so that no two manifests of a storage share it.

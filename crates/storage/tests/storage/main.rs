@@ -9,6 +9,7 @@ mod erasure;
 mod fixture;
 mod full_disks;
 mod io_errors;
+mod links;
 mod model;
 mod objects;
 mod packs;

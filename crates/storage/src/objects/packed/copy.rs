@@ -2,6 +2,7 @@
 //! delta bases, so a copy can end after any pack.
 
 use std::io::{self, Read, Write};
+use std::sync::Arc;
 
 use refquorum_git::TemporaryFile;
 use refquorum_types::{ObjectId, RefName};
@@ -12,7 +13,7 @@ use super::writer::{ManifestUpdate, update_locators};
 use crate::SpaceUse;
 use crate::objects::{COPY_CHUNK_BYTES, ObjectStore};
 use crate::pacing::Urgency;
-use crate::packs::PackRecord;
+use crate::packs::{Manifest, PackRecord, PackSet, SegmentKey};
 
 /// One pack of another replica.
 #[derive(Clone, Serialize, Deserialize)]
@@ -130,6 +131,64 @@ impl ObjectStore {
         self.schedule_collection();
         update.commit_update()?;
         installed.0.push(data.number);
+        self.record_segment_owner()?;
         update_locators(&source).map(|()| installed)
+    }
+}
+
+impl OfferedPack {
+    /// Returns whether the pack is a segment that a fork has from its source.
+    pub fn is_linked(&self) -> bool {
+        self.record.is_linked && self.record.tip.is_some()
+    }
+}
+
+/// Identifies the files of a segment on any node. Two chains with equal keys have equal tips, and so equal objects.
+fn build_segment_key(hash_seed: u64, record: &PackRecord) -> Option<SegmentKey> {
+    Some((hash_seed, record.tip?, record.data.length, record.layout.checksums_crc32))
+}
+
+impl ObjectStore {
+    /// Links the first of `offers`, as far as an earlier copy has installed the same segments in another repository.
+    /// Returns `None` if this repository has a pack. Blocks.
+    pub fn link_offered_segments(
+        &self,
+        offers: &[OfferedPack],
+    ) -> io::Result<Option<(usize, InstalledPacks)>> {
+        if self.load_packs()?.count_packs() > 0 {
+            return Ok(None);
+        }
+        let keys: Vec<_> =
+            offers.iter().map_while(|offer| build_segment_key(offer.hash_seed, &offer.record)).collect();
+        let count_segments = |packs: &PackSet| {
+            let Manifest { hash_seed, packs, .. } = &packs.manifest;
+            let is_equal =
+                |(pack, key): &(&PackRecord, &SegmentKey)| build_segment_key(*hash_seed, pack) == Some(**key);
+            Ok(packs.iter().zip(&keys).take_while(is_equal).count())
+        };
+        for donor in keys.iter().rev().filter_map(|key| self.engine.stores.segment_owners.get(key)) {
+            let (donor, branch) = (Self::open_store(&self.engine, &donor), offers[0].branch.clone());
+            if donor.check_intact().is_ok()
+                && self
+                    .link_segments(&donor, branch, count_segments, |index| offers[index].is_linked())?
+                    .is_some()
+            {
+                let packs = self.record_segment_owner()?;
+                let files = packs.manifest.packs.iter().map(|pack| pack.data.number).collect();
+                return Ok(Some((packs.count_packs(), InstalledPacks(files))));
+            }
+        }
+        Ok(Some((0, InstalledPacks::default())))
+    }
+
+    /// Offers the current segments, which it returns, to [`Self::link_offered_segments`].
+    fn record_segment_owner(&self) -> io::Result<Arc<PackSet>> {
+        let packs = self.load_packs()?;
+        for key in
+            packs.manifest.packs.iter().map_while(|pack| build_segment_key(packs.manifest.hash_seed, pack))
+        {
+            self.engine.stores.segment_owners.insert(key, self.repository.clone());
+        }
+        Ok(packs)
     }
 }

@@ -1,1 +1,118 @@
+use std::time::Duration;
 
+use refquorum_git::object::{FileMode, Signature, TreeEntry, encode_commit, encode_tree};
+use refquorum_git::{ObjectKind, PackData, PackWriter, hash_object};
+use refquorum_types::ObjectFormat;
+
+use super::*;
+use crate::object_transfer::fork_objects::MAX_CONCURRENT_FORK_COUNT;
+use crate::test_node::{TestNode, wait_until};
+use crate::{ForkNames, PurgeScope, RefUpdate};
+
+fn get_fork_name() -> RepositoryName {
+    RepositoryName::parse_str("owner/fork").unwrap()
+}
+
+/// Sets the default branch to a root commit whose only file has `content`.
+async fn push_root_commit(repository: &Repository, content: &[u8]) -> ObjectId {
+    let mut writer = PackWriter::new(ObjectFormat::Sha1);
+    let mut add_object = |kind, data: &[u8]| {
+        writer.add_object(kind, data);
+        hash_object(ObjectFormat::Sha1, kind, data).unwrap()
+    };
+    let author =
+        Signature { name: "a".into(), email: "a@example.com".into(), unix_seconds: 1, utc_offset_minutes: 0 };
+    let entry = TreeEntry { mode: FileMode::FILE, name: b"file", oid: add_object(ObjectKind::Blob, content) };
+    let tree = add_object(ObjectKind::Tree, &encode_tree(&mut [entry]));
+    let commit = add_object(ObjectKind::Commit, &encode_commit(&tree, &[], &author, &author, b""));
+    let name = repository.get_default_branch().clone();
+    let old_oid = repository.read_all_refs().await.unwrap().get_ref(name.as_str()).map(|target| target.oid);
+    let (updates, pack) =
+        ([RefUpdate { name, old_oid, new_oid: Some(commit) }], writer.finish_pack().unwrap());
+    let writer = TestNode::build_writer();
+    let results = repository.update_refs(&writer, &updates, true, Some(PackData::Memory(pack.into()))).await;
+    assert_eq!(results.unwrap(), [Ok(())]);
+    commit
+}
+
+async fn create_fork(source: &Repository, commit: ObjectId) -> Result<RepositorySettings> {
+    let (pins, branch) = (vec![source.pin_objects(vec![commit]).await?], source.get_default_branch().clone());
+    let fork_source = ForkSource { repository: source.clone(), commit, merge_base: None, pins };
+    source.repositories.create_fork(Credential::for_node(), &get_fork_name(), branch, fork_source).await
+}
+
+/// Returns the id in the entry of the fork, once a request has written that.
+async fn wait_for_entry(repositories: &Repositories) -> RepositoryId {
+    loop {
+        match repositories.read_entry(&get_fork_name()).await.unwrap() {
+            Some(entry) => return entry.repository,
+            None => tokio::time::sleep(Duration::from_millis(5)).await,
+        }
+    }
+}
+
+fn has_object(node: &TestNode, repository: &RepositoryId, oid: ObjectId) -> bool {
+    node.cluster.context.storage.open_objects(repository).pin_objects(&[oid]).unwrap().is_complete()
+}
+
+/// Keeps the last three `replicas` from storing a fork.
+fn block_majority(replicas: &[Repository]) -> Vec<tokio::sync::SemaphorePermit<'_>> {
+    let semaphores = replicas[2..].iter().map(|replica| &replica.handle.transfer.fork_permits);
+    semaphores
+        .map(|semaphore| semaphore.try_acquire_many(MAX_CONCURRENT_FORK_COUNT as u32).unwrap())
+        .collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn interrupted_fork_is_absent_and_an_erasure_of_the_source_removes_its_objects() {
+    let nodes = TestNode::start_cluster().await;
+    let replicas = TestNode::create_repository(&nodes).await;
+    let (source, repositories) = (&replicas[0], &replicas[0].repositories);
+    let (commit, permits) = (push_root_commit(source, b"secret").await, block_majority(&replicas));
+    let wait_for_objects = async {
+        let fork = wait_for_entry(repositories).await;
+        wait_until("the coordinator has the objects", || has_object(&nodes[0], &fork, commit)).await;
+        fork
+    };
+    let fork = tokio::select! {
+        result = create_fork(source, commit) => panic!("the fork has ended without a majority: {result:?}"),
+        fork = wait_for_objects => fork,
+    };
+    drop(permits);
+    let result = repositories.find_repository(&get_fork_name()).await;
+    assert!(matches!(result, Err(Error::RepositoryNotFound(_))), "result={result:?}");
+
+    let second_commit = push_root_commit(source, b"harmless").await;
+    let confirmed = source.confirm_write(Credential::for_node()).await.unwrap();
+    assert_eq!(confirmed.erase_garbage(Some(Duration::ZERO)).await.unwrap().1, ForkNames::default());
+    assert!(!nodes.iter().any(|node| has_object(node, &fork, commit)));
+
+    create_fork(source, second_commit).await.unwrap();
+    let forks = repositories.purge_repositories(Credential::for_node(), source.get_name(), PurgeScope::All);
+    assert_eq!(forks.await.unwrap().live, [get_fork_name()].into());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fork_in_progress_loses_its_name_to_a_creation_and_survives_a_fence() {
+    for is_created in [true, false] {
+        let nodes = TestNode::start_cluster().await;
+        let replicas = TestNode::create_repository(&nodes).await;
+        let (source, repositories, name) = (&replicas[0], &replicas[1].repositories, get_fork_name());
+        let (commit, permits) = (push_root_commit(source, b"text").await, block_majority(&replicas));
+        let compete_for_name = async {
+            wait_for_entry(repositories).await;
+            let (credential, default_branch) = (Credential::for_node(), source.get_default_branch().clone());
+            let settings = RepositorySettings { default_branch, object_format: ObjectFormat::Sha1 };
+            match is_created {
+                true => repositories.create_repository(credential, &name, settings).await.unwrap(),
+                false => drop(repositories.prepare_entry_replacement(credential, &name).await.unwrap()),
+            }
+            drop(permits);
+        };
+        let (result, ()) = tokio::join!(create_fork(source, commit), compete_for_name);
+        assert_eq!(matches!(result, Err(Error::RepositoryExists(_))), is_created, "result={result:?}");
+        let refs =
+            source.repositories.open_repository(&name, 0).await.unwrap().read_all_refs().await.unwrap();
+        assert_eq!(refs.get_ref("refs/heads/main").map(|target| target.oid), (!is_created).then_some(commit));
+    }
+}
