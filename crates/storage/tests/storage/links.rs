@@ -41,7 +41,7 @@ fn links_only_what_the_commit_reaches_and_keeps_it_after_the_source_is_erased() 
     let (fixture, random) = (Fixture::with_small_packs(), &mut StdRng::seed_from_u64(1));
     let storage = fixture.open_storage();
     let source = storage.open_objects(&REPOSITORY);
-    let old = Revision::default().push_commits(&source, 210, random);
+    let old = Revision::default().push_commits(&source, 280, random);
     let (branch, main) = (old.push_commits(&source, 30, random), old.push_commits(&source, 90, random));
     source.pack_objects(main.to_default_branch()).unwrap();
     let source_oids = read_closure(&source, &[main.get_oid(), branch.get_oid()]);
@@ -87,8 +87,8 @@ fn packs_a_small_source_once_and_merges_no_linked_segment() {
     source.pack_for_sharing(&get_branch(), first.get_oid()).unwrap();
     assert_eq!(link_fork(&storage, 0, first.get_oid()), None);
 
-    let second = first.push_commits(&source, 150, random);
-    let third = second.push_commits(&source, 200, random);
+    let second = first.push_commits(&source, 220, random);
+    let third = second.push_commits(&source, 300, random);
     for commit in [&second, &second, &third, &second, &first] {
         source.pack_for_sharing(&get_branch(), commit.get_oid()).unwrap();
     }
