@@ -182,7 +182,7 @@ impl Collector for ClusterCollector {
             ("loaded_replicas", "Replicas in memory", cluster.replicas.table.count_replicas() as u64),
             ("log_bytes", "Disk space of the log", storage.log_bytes),
             ("index_bytes", "Disk space of the index", storage.index_bytes),
-            ("data_bytes", "Disk space of the object files", storage.data_bytes),
+            ("data_bytes", "Size of the object files, with a shared one once per fork", storage.data_bytes),
             (
                 "base_pack_bytes",
                 "Disk space of the snapshots for depth-1 clones",

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
@@ -152,6 +152,14 @@ impl DataFiles {
     pub fn link_file(&self, file: u64) -> io::Result<u64> {
         let link = self.allocate_file();
         fs::hard_link(self.get_path(file), self.get_path(link)).map(|()| link)
+    }
+
+    /// Returns the inode number of `file` if that has several links.
+    pub fn find_shared_inode(&self, file: u64) -> Option<u64> {
+        fs::metadata(self.get_path(file))
+            .ok()
+            .filter(|metadata| metadata.nlink() > 1)
+            .map(|metadata| metadata.ino())
     }
 
     /// Replaces the immutable `file` by a copy, which has no other link. The caller keeps `file` from being deleted.

@@ -2,6 +2,7 @@
 
 mod schedule;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -147,7 +148,7 @@ pub fn scrub_storage(
     }
     // The limiter makes all pauses.
     let pacer = engine.write_load.create_pacer(Urgency::Immediate);
-    let mut result = Ok(());
+    let (mut result, mut intact_inodes) = (Ok(()), BTreeSet::new());
     for file in engine.data_files.list_files().split_off(&cursor) {
         limiter.uncovered_bytes = engine.data_files.get_usage(file).map_or(0, |usage| usage.total_bytes);
         let cache = ObjectCache::new(OBJECT_CACHE_BYTES);
@@ -165,7 +166,15 @@ pub fn scrub_storage(
                 Ok(())
             };
             if entries.is_empty() {
-                return store.scrub_packed_file(file, &mut limiter, verify_entry);
+                // Each repository records the damage of its own link, so only an intact file is skipped.
+                let inode = engine.data_files.find_shared_inode(file);
+                if !inode.is_some_and(|inode| intact_inodes.contains(&inode)) {
+                    store.scrub_packed_file(file, &mut limiter, verify_entry)?;
+                    let is_intact =
+                        || store.check_intact().is_ok() && engine.data_files.get_usage(file).is_some();
+                    intact_inodes.extend(inode.filter(|_| is_intact()));
+                }
+                return Ok(());
             }
             entries.iter().try_for_each(|entry| verify_entry(&mut limiter, entry))
         });

@@ -110,6 +110,13 @@ fn links_no_segment_of_a_source_that_awaits_a_repair() {
     let main = Revision::default().push_commits(&source, 30, random);
     source.pack_objects(main.to_default_branch()).unwrap();
     link_fork(&storage, 0, main.get_oid());
+    let measure_scrub = || {
+        let byte_count = storage.get_statistics().scrubbed_bytes;
+        storage.scrub_all().unwrap();
+        storage.get_statistics().scrubbed_bytes - byte_count
+    };
+    let stored_bytes = storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes;
+    assert!(measure_scrub() < stored_bytes * 3 / 2, "the scrub reads an intact file once");
     let (fork, path) = (storage.open_objects(&build_fork_id(0)), &list_segment_paths(&fixture, &source)[0]);
     flip_byte(path, fs::metadata(path).unwrap().len() - 1);
     storage.scrub_all().unwrap();
