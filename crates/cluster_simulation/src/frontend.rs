@@ -273,7 +273,7 @@ async fn update_refs(
 }
 
 /// Reads and verifies every object that a clone of `root` needs.
-async fn read_closure(repository: Repository, root: ObjectId) -> Result<Response> {
+pub async fn read_closure(repository: Repository, root: ObjectId) -> Result<Response> {
     repository.read_all_refs().await?;
     let pin = repository.pin_retained_objects(&[root]).await?;
     if !pin.is_complete() {

@@ -136,7 +136,7 @@ impl ReplicaHost {
         let mut _segments_pin = None;
         // A replica without a ref may have missed the creation of a fork.
         if matches!(kind, FetchKind::Merge) && list_common_tips(&handle).is_empty() {
-            let (target, _permit) = (&handle.transfer, self.transfer.wait_for_fetch_permit(source).await);
+            let target = &handle.transfer;
             let copy = self.transfer.copy_shared_segments(
                 target,
                 source,

@@ -7,6 +7,7 @@ mod declarations;
 mod endorsements;
 mod events;
 mod excluded_bundles;
+mod forks;
 mod recovery;
 mod renames;
 mod retention;
