@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use refquorum_cluster::{Error, ForkSource};
+use refquorum_types::RefName;
 
 use super::*;
 use crate::frontend::{parse_oid, read_closure};
@@ -25,10 +26,8 @@ fn interrupted_fork_is_absent_or_complete_and_an_acknowledged_one_survives_two_l
             let call = simulation.get_machine("east-1").call_node(async move |cluster| {
                 let name = RepositoryName::parse_str(REPOSITORY).unwrap();
                 let repository = cluster.repositories.open_repository(&name, 0).await?;
-                let (pins, branch) = (
-                    vec![repository.pin_objects(vec![commit]).await?],
-                    repository.get_default_branch().clone(),
-                );
+                let (pins, branch) =
+                    (vec![repository.pin_objects(vec![commit]).await?], RefName::from_trusted(REF_NAMES[0]));
                 let source = ForkSource { repository, commit, merge_base: Some(commit), pins };
                 let name = build_fork_name(index);
                 cluster.repositories.create_fork(Credential::for_node(), &name, branch, source).await?;
