@@ -30,7 +30,16 @@ Only the chosen ones were built.
 `scripts/measure_forks.py`, with five nodes of `dev up` and its site delays. These runs used the test profile on a shared 32-core machine with other load, so
 they are upper bounds of the time, and not a comparison.
 
-@@TABLE@@
+| Source | Offered | Achieved | p50 | p99 | Load average |
+| --- | --- | --- | --- | --- | --- |
+| 16 MB template | 150/s | 147/s | 17 ms | 217 ms | not recorded |
+| The same, an earlier run | 150/s | 147/s | 103 ms | 353 ms | about 45 |
+| The same, three runs | 500/s | 295, 397 and 348/s | 1.1 to 2.3 s | 1.8 to 4.1 s | about 100 |
+| `bench --large --commits 1000`, 250 MiB | 20/s | 20/s | 22 ms | 240 ms | not recorded |
+
+No request failed. The target of 500/s has not been shown. At that offered rate a fork took 14 to 17 ms of CPU time on all nodes together, so it needs about 8 cores.
+The first fork of the template, which packs it, took 118 to 263 ms. After 9,000 forks of three templates, a replica had 49 MB of data files, which is each
+template once, and 1.7 KB of index per fork. A fork of the large repository added 42 KB per replica.
 
 The profile is flat: half of the CPU time is in the frame threads and 43% in the kernel. The p99 is that of the far node, which gets a fifth of the requests.
 Passing its requests to a near replica would save about five far round trips, and was not built.
