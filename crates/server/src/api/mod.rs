@@ -15,6 +15,7 @@ pub(crate) mod events;
 pub(crate) mod files;
 mod forks;
 mod json_object;
+pub(crate) mod load;
 pub(crate) mod log;
 pub(crate) mod merges;
 pub(crate) mod openapi;

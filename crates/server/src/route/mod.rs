@@ -47,6 +47,8 @@ pub(crate) enum AdminRoute<'a> {
     ListRevocations,
     ReadEvents,
     DescribeCluster,
+    ListRoutes,
+    FormCells,
     DrainNode(&'a str),
     ReplaceNode(&'a str),
     DeclareNodeLost(&'a str),
@@ -56,6 +58,7 @@ pub(crate) enum AdminRoute<'a> {
     RemoveNode(&'a str),
     RecoverGroups,
     UpgradeCluster,
+    DescribeLoad,
     ListDivergences,
     ResolveDivergence,
     CreateDedication(&'a str),
@@ -168,6 +171,8 @@ fn find_cluster_route<'a>(method: &str, path: &'a str) -> Option<AdminRoute<'a>>
     let (collection, item) = path.split_once('/').unwrap_or((path, ""));
     Some(match (method, collection, item.split_once('/')) {
         ("GET", "", _) if item.is_empty() => AdminRoute::DescribeCluster,
+        ("GET", "routes", _) if item.is_empty() => AdminRoute::ListRoutes,
+        ("POST", "cells", _) if item.is_empty() => AdminRoute::FormCells,
         ("POST", "nodes", Some((node, "drain"))) => AdminRoute::DrainNode(node),
         ("POST", "nodes", Some((node, "replace"))) => AdminRoute::ReplaceNode(node),
         ("POST", "nodes", Some((node, "declare-lost"))) => AdminRoute::DeclareNodeLost(node),
@@ -177,6 +182,7 @@ fn find_cluster_route<'a>(method: &str, path: &'a str) -> Option<AdminRoute<'a>>
         ("DELETE", "nodes", None) => AdminRoute::RemoveNode(item),
         ("POST", "recover", _) if item.is_empty() => AdminRoute::RecoverGroups,
         ("POST", "upgrade", _) if item.is_empty() => AdminRoute::UpgradeCluster,
+        ("GET", "load", _) if item.is_empty() => AdminRoute::DescribeLoad,
         ("GET", "divergences", _) if item.is_empty() => AdminRoute::ListDivergences,
         ("POST", "divergences", _) if item == "resolve" => AdminRoute::ResolveDivergence,
         ("PUT", "dedications", Some(_)) => AdminRoute::CreateDedication(item),
