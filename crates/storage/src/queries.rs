@@ -1,6 +1,6 @@
 //! Reads of the index. They see a record once it is indexed, and may block on disk reads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::SystemTime;
 
@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::Storage;
 use crate::batch::{from_unix_ms, to_unix_ms};
 use crate::index::keys::{Key, Table, decode_number, decode_repository};
+use crate::packs::Manifest;
 use crate::record::decode_value;
 
 /// Keys of one repository that a listing steps over before it seeks to the next repository.
@@ -186,12 +187,25 @@ impl Storage {
         Ok(self.engine.index.get_object_usage(repository)?.add_tiers(1))
     }
 
-    /// Returns the stored bytes of the objects of each group. Blocks for a scan of one row per repository.
+    /// Returns the stored bytes of the objects of each group, in which a segment that forks share counts once, as in a
+    /// seat copy. Blocks for a scan of one row per repository, and a read of each manifest that has a segment.
     pub fn compute_group_sizes(&self) -> io::Result<BTreeMap<GroupId, u64>> {
-        let mut sizes = BTreeMap::new();
-        for item in self.engine.index.scan_prefix(&Key::new(Table::Usage), None) {
+        let (index, mut sizes, mut segment_keys) = (&self.engine.index, BTreeMap::new(), BTreeSet::new());
+        for item in index.scan_prefix(&Key::new(Table::Usage), None) {
             let repository = decode_repository(&item?.0[1..])?;
-            *sizes.entry(repository.group).or_default() += self.get_object_usage(&repository)?.stored_bytes;
+            let (usage, size) =
+                (index.get_object_usage(&repository)?, sizes.entry(repository.group).or_default());
+            *size += usage.add_tiers(1).stored_bytes - usage.segments.byte_count;
+            if usage.segments.byte_count > 0 {
+                let manifest: Manifest =
+                    index.get_latest(&Key::for_repository(Table::Packs, &repository))?.unwrap_or_default();
+                for pack in &manifest.packs {
+                    let key = pack.build_segment_key(manifest.hash_seed);
+                    if key.is_some_and(|key| segment_keys.insert((repository.group, key))) {
+                        *size += pack.data.length;
+                    }
+                }
+            }
         }
         Ok(sizes)
     }

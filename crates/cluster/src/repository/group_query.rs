@@ -1,4 +1,4 @@
-//! Sends a request to all nodes, and waits for a majority of every placement group.
+//! Sends a request to all nodes, and waits for a majority of every placement group, or of selected ones.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -34,10 +34,22 @@ impl Repositories {
     where
         R: Rpc<Service = Self, Response = GroupResponse<T>> + Clone + Sync,
     {
+        self.query_groups(request, None).await
+    }
+
+    /// Like [`Self::query_all_groups`], but with `groups` it needs no majority of any other group.
+    pub(super) async fn query_groups<T: Send + 'static, R>(
+        self: &Arc<Self>,
+        request: R,
+        groups: Option<&BTreeSet<GroupId>>,
+    ) -> Result<Vec<T>>
+    where
+        R: Rpc<Service = Self, Response = GroupResponse<T>> + Clone + Sync,
+    {
         let (mut responses, mut deadline) = (Responses { voters: Vec::new(), values: Vec::new() }, None);
         loop {
             let (map, started_at) = (self.context.require_map()?, Instant::now());
-            let Err(group) = self.collect_responses(&map, &request, &mut responses).await else {
+            let Err(group) = self.collect_responses(&map, &request, groups, &mut responses).await else {
                 return Ok(responses.values);
             };
             // While a new map spreads, the voters of a group can be divided between two epochs.
@@ -55,11 +67,12 @@ impl Repositories {
         }
     }
 
-    /// Adds to `responses` until they cover every group. Fails with the index of a group without a majority.
+    /// Adds to `responses` until they cover `required_groups`, by default all. Fails with the index of a group without a majority.
     async fn collect_responses<T: Send + 'static, R>(
         self: &Arc<Self>,
         map: &ClusterMap,
         request: &R,
+        required_groups: Option<&BTreeSet<GroupId>>,
         responses: &mut Responses<T>,
     ) -> Result<(), usize>
     where
@@ -80,7 +93,12 @@ impl Repositories {
             let count_voters = |epoch| voters.iter().filter(|(other, _)| other == epoch).count();
             voters.iter().any(|(epoch, _)| count_voters(epoch) >= QUORUM_SIZE)
         };
-        while let Some(group) = voters.iter().position(|voters| !has_majority(voters)) {
+        let is_required = |index: usize| {
+            required_groups.is_none_or(|groups| groups.iter().any(|group| group.0 as usize == index))
+        };
+        while let Some(group) =
+            (0..voters.len()).find(|&index| is_required(index) && !has_majority(&voters[index]))
+        {
             if let (node, Ok((groups, value))) = calls.next().await.ok_or(group)? {
                 groups
                     .into_iter()
@@ -120,16 +138,17 @@ mod tests {
     use parking_lot::Mutex;
     use refquorum_transport::body::create_full_body;
     use refquorum_transport::*;
-    use refquorum_types::RepositoryName;
+    use refquorum_types::{ObjectFormat, RepositoryId, RepositoryKey, RepositoryName};
 
     use super::*;
     use crate::encoding::encode_value;
     use crate::environment::PeerNetwork;
+    use crate::repository::catalog::forks::erasure::FindForks;
     use crate::repository::listing::ListNames;
     use crate::test_network::{forward_methods, start_node_with_network};
     use crate::test_node::TestNode;
 
-    /// Answers each [`ListNames`] after [`MAP_PROPAGATION_TIMEOUT`], with the next epoch of its receiver.
+    /// Answers each [`ListNames`] and [`FindForks`] after [`MAP_PROPAGATION_TIMEOUT`], with the next epoch of its receiver.
     struct SlowNetwork(Transport, Mutex<Vec<(&'static str, u64)>>);
 
     impl PeerNetwork for SlowNetwork {
@@ -138,7 +157,7 @@ mod tests {
             node: NodeId,
             request: Request<Body>,
         ) -> BoxFuture<'_, Result<Response<Body>, RequestError>> {
-            if request.uri().path() != ListNames::PATH {
+            if ![ListNames::PATH, FindForks::PATH].contains(&request.uri().path()) {
                 return Box::pin(self.0.send_request(node, request));
             }
             let mut epochs = self.1.lock();
@@ -184,6 +203,26 @@ mod tests {
         let first_epochs = [("b", 101), ("c", 101), ("d", 100), ("e", 100)];
         let second_epochs = [("b", 102), ("c", 102), ("d", 101), ("e", 101)];
         list_with_epochs(&[first_epochs, second_epochs].concat()).await.unwrap();
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn search_for_forks_needs_a_majority_of_only_the_group_of_the_source() {
+        for (group, expected) in [(0, true), (1, false)] {
+            let epochs = vec![("b", 100), ("c", 100), ("d", 100)];
+            let create_network = |transport| SlowNetwork(transport, Mutex::new(epochs.clone()));
+            let start_node = async |config| {
+                start_node_with_network(
+                    refquorum_config::NodeConfig { group_count: 2, ..config },
+                    create_network,
+                )
+                .await
+            };
+            let nodes = TestNode::start_cluster_with(start_node).await;
+            let key = RepositoryKey::Git { object_format: ObjectFormat::Sha1, serial: [1; 12] };
+            let sources = vec![RepositoryId { group: GroupId(group), key }];
+            let result = nodes[0].cluster.repositories.erase_interrupted_forks(sources).await;
+            assert_eq!(result.is_ok(), expected, "group={group}, result={result:?}");
+        }
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

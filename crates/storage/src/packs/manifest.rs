@@ -72,6 +72,11 @@ pub struct BlockTable {
 }
 
 impl PackRecord {
+    /// Identifies the files of a segment on any node. Two chains with equal keys have equal tips, and so equal objects.
+    pub fn build_segment_key(&self, hash_seed: u64) -> Option<SegmentKey> {
+        Some((hash_seed, self.tip?, self.data.length, self.layout.checksums_crc32))
+    }
+
     pub fn get_size(&self) -> PackSize {
         PackSize { object_count: self.ranges.count_objects(), byte_count: self.data.length }
     }

@@ -79,6 +79,22 @@ fn links_only_what_the_commit_reaches_and_keeps_it_after_the_source_is_erased() 
 }
 
 #[test]
+fn group_size_counts_a_shared_segment_once() {
+    let (fixture, random) = (Fixture::with_small_packs(), &mut StdRng::seed_from_u64(1));
+    let storage = fixture.open_storage();
+    let source = storage.open_objects(&REPOSITORY);
+    let main = Revision::default().push_commits(&source, 90, random);
+    source.pack_objects(main.to_default_branch()).unwrap();
+    for index in 0..3 {
+        assert_eq!(link_fork(&storage, index, main.get_oid()), main.commit);
+    }
+    index_all_records(&storage);
+    let expected = [build_fork_id(0), REPOSITORY]
+        .map(|repository| (repository.group, storage.get_object_usage(&repository).unwrap().stored_bytes));
+    assert_eq!(storage.compute_group_sizes().unwrap(), expected.into());
+}
+
+#[test]
 fn packs_a_small_source_once_and_merges_no_linked_segment() {
     let (fixture, random) = (Fixture::new(), &mut StdRng::seed_from_u64(1));
     let storage = fixture.open_storage();

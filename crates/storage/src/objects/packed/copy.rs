@@ -180,11 +180,6 @@ impl OfferedPack {
     }
 }
 
-/// Identifies the files of a segment on any node. Two chains with equal keys have equal tips, and so equal objects.
-fn build_segment_key(hash_seed: u64, record: &PackRecord) -> Option<SegmentKey> {
-    Some((hash_seed, record.tip?, record.data.length, record.layout.checksums_crc32))
-}
-
 impl ObjectStore {
     /// Links the first of `offers`, as far as an earlier copy has installed the same segments in another repository.
     /// Returns `None` if this repository has a pack. Blocks.
@@ -196,11 +191,11 @@ impl ObjectStore {
             return Ok(None);
         }
         let keys: Vec<_> =
-            offers.iter().map_while(|offer| build_segment_key(offer.hash_seed, &offer.record)).collect();
+            offers.iter().map_while(|offer| offer.record.build_segment_key(offer.hash_seed)).collect();
         let count_segments = |packs: &PackSet| {
             let Manifest { hash_seed, packs, .. } = &packs.manifest;
             let is_equal =
-                |(pack, key): &(&PackRecord, &SegmentKey)| build_segment_key(*hash_seed, pack) == Some(**key);
+                |(pack, key): &(&PackRecord, &SegmentKey)| pack.build_segment_key(*hash_seed) == Some(**key);
             Ok(packs.iter().zip(&keys).take_while(is_equal).count())
         };
         for donor in keys.iter().rev().filter_map(|key| self.engine.stores.segment_owners.get(key)) {
@@ -222,7 +217,7 @@ impl ObjectStore {
     fn record_segment_owner(&self) -> io::Result<Arc<PackSet>> {
         let packs = self.load_packs()?;
         for key in
-            packs.manifest.packs.iter().map_while(|pack| build_segment_key(packs.manifest.hash_seed, pack))
+            packs.manifest.packs.iter().map_while(|pack| pack.build_segment_key(packs.manifest.hash_seed))
         {
             self.engine.stores.segment_owners.insert(key, self.repository.clone());
         }

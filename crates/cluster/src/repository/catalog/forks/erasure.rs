@@ -134,8 +134,9 @@ impl Repositories {
         if !self.context.has_version(ClusterVersion::V7) {
             return Ok(ForkNames::default());
         }
-        let forks: BTreeSet<_> =
-            self.query_all_groups(FindForks { sources }).await?.into_iter().flatten().collect();
+        let groups = sources.iter().map(|source| source.group).collect();
+        let responses = self.query_groups(FindForks { sources }, Some(&groups)).await?;
+        let forks: BTreeSet<_> = responses.into_iter().flatten().collect();
         let mut names = ForkNames::default();
         let nameless_forks = self.collect_fork_names(forks, &mut names).await?;
         if !nameless_forks.is_empty() {
