@@ -57,3 +57,14 @@ Passing its requests to a near replica would save about five far round trips, an
 - Spreading the forks of one source over further groups.
 - One repair for all links of a damaged file. Each repository writes its own copy.
 - The sizes of nodes and groups count each link.
+
+## Review
+
+Eight nodes, 125 forks of a 2 MiB source, created during kills and partitions. No fork was lost, and none served an object that its commit does not reach.
+
+| Finding | Result |
+| --- | --- |
+| After `cluster recover`, one node had 46 copies of the segment. Its nearest source had an empty disk, and so offered no segment. | The copy of a fork asks each source until one has segments. |
+| The size of a group counted a segment once per fork, so a repair could find no node with space. | It counts each segment key once. |
+| The search for forks needed a majority of every group. | It needs those of the erased repositories. |
+| A replica that missed the staging but received the transaction stored an unshared copy, at most 11 of 125 on one node. | Open. A link from the peer in that fetch would race with a staging that is only late. |

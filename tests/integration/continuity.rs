@@ -132,7 +132,7 @@ fn assert_main_or_refusal(remote: &Remote<'_>, node_names: &[&str], expected_oid
 }
 
 /// Repeats the command while the nodes have different maps.
-fn recover_groups(cluster: &TestCluster) {
+pub(crate) fn recover_groups(cluster: &TestCluster) {
     wait_until_listening(cluster, &NODES);
     let mut command = cluster.create_admin_command("cluster recover --accept-data-loss");
     wait_until("`cluster recover` succeeds", || command.output().unwrap().status.success());

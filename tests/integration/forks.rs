@@ -259,3 +259,30 @@ fn forks_are_complete_or_absent_and_share_files_after_kills_and_an_erased_disk()
         assert_clone(fork, replicas[index % 2], &oid);
     }
 }
+
+#[test]
+fn recovery_keeps_the_files_of_forks_shared() {
+    const FORK_COUNT: usize = 32;
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let (source, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let oid = local.commit_file("template", generate_random_bytes(TEMPLATE_SIZE));
+    local.run_git(&["push", &source.get_url(EAST_1), "main"]);
+    source.wait_until_converged(EAST_1);
+    let forks: Vec<_> =
+        (0..FORK_COUNT).map(|index| create_fork(&source, &index.to_string(), "HEAD")).collect();
+    forks.iter().for_each(|fork| _ = fork.wait_until_converged(EAST_1));
+
+    // The nearest source of a node in `east` then has an empty disk.
+    let lost_nodes = [EAST_1, EAST_2, FAR_1];
+    cluster.kill_nodes(&lost_nodes);
+    for node_name in lost_nodes {
+        fs::remove_dir_all(&cluster.get_node(node_name).data_directory).unwrap();
+        cluster.start_node(node_name).unwrap();
+    }
+    crate::continuity::recover_groups(&cluster);
+    for node_name in lost_nodes {
+        let size = measure_data_files(&cluster, node_name);
+        assert!(size < (FORK_COUNT / 2 * TEMPLATE_SIZE) as u64, "node_name={node_name}, size={size}");
+        assert_clone(&forks[FORK_COUNT - 1], node_name, &oid);
+    }
+}

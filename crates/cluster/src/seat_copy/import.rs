@@ -20,6 +20,7 @@ use crate::object_transfer::fetch::{Boundary, PackRequest, Purpose};
 use crate::replica_host::register_space::RegisterChange;
 use crate::replica_host::{NodeHost, ReplicaHandle, ReplicaHost, list_common_tips};
 use crate::rpc::{RpcResult, Service};
+use crate::tables::registers::catalog::FORK_SOURCES_NAME;
 use crate::tables::registers::horizon::Horizon;
 
 /// What one repository counts against `copy_rate`, in addition to its packs.
@@ -211,14 +212,21 @@ impl Importer<'_> {
         Ok(pin)
     }
 
+    /// For a fork, continues until a source has segments. One may have an empty disk, or an unshared copy.
     async fn copy_shared_segments(&self, import: &Import) -> Option<Pin> {
-        let (source, purpose) =
-            (self.sources.assumptions[0].0, Purpose::Copy { is_throttled: self.is_throttled });
+        let (transfer, purpose) = (&self.driver.transfer, Purpose::Copy { is_throttled: self.is_throttled });
         let erasure_count = Horizon::from_snapshots((&*import.handle, &import.copies)).erasure_count;
-        self.driver
-            .transfer
-            .copy_shared_segments(&import.handle.transfer, source, erasure_count, purpose)
-            .await
+        let mut registers = import.copies.iter().flat_map(|copy| &copy.registers);
+        let source_count =
+            if registers.any(|(name, _)| *name == *FORK_SOURCES_NAME) { usize::MAX } else { 1 };
+        for &(source, _) in self.sources.assumptions.iter().take(source_count) {
+            let pin =
+                transfer.copy_shared_segments(&import.handle.transfer, source, erasure_count, purpose).await;
+            if pin.is_some() {
+                return pin;
+            }
+        }
+        None
     }
 
     /// Fetches the absent objects that `source` has. `haves` are likely ancestors.

@@ -16,6 +16,10 @@ use crate::encoding::decode_value;
 
 pub(crate) static ROOT_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from_trusted("refs"));
 pub(crate) static ENTRY_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from_trusted("entry"));
+/// A register of a fork that never changes: the serials of its direct and indirect sources, all of which are in its
+/// group. It is outside the directory of the root, so that it outlasts an expiry. Needs cluster version 7.
+pub(crate) static FORK_SOURCES_NAME: LazyLock<RefName> =
+    LazyLock::new(|| RefName::from_trusted("fork-sources"));
 
 /// The settings that can change after the creation of a repository. They are part of its root.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,15 +5,13 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use refquorum_replication::Value;
 use refquorum_storage::Storage;
-use refquorum_types::{
-    ClusterVersion, GroupId, NodeId, RefName, RepositoryId, RepositoryKey, RepositoryName,
-};
+use refquorum_types::{ClusterVersion, GroupId, NodeId, RepositoryId, RepositoryKey, RepositoryName};
 use serde::{Deserialize, Serialize};
 
 use crate::replica_host::register::{ReadRegister, SwapRegister};
@@ -21,13 +19,10 @@ use crate::repository::catalog::refuse_if_unknown;
 use crate::repository::group_query::GroupResponse;
 use crate::repository::listing::CONCURRENT_CHECK_COUNT;
 use crate::rpc::{Rpc, RpcResult};
-use crate::tables::registers::catalog::{RepositoryState, Root};
+use crate::tables::registers::catalog::{FORK_SOURCES_NAME, RepositoryState, Root};
 use crate::tables::registers::records::{read_stored_value, read_stored_votes};
 use crate::{Credential, Error, Repositories, Repository, Result};
 
-/// A register of a fork that never changes: the serials of its direct and indirect sources, all of which are in its
-/// group. It is outside the directory of the root, so that it outlasts an expiry. Needs cluster version 7.
-static SOURCES_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from_trusted("fork-sources"));
 const MAX_FORK_DEPTH: usize = 1000;
 
 type Serial = [u8; 12];
@@ -56,8 +51,8 @@ fn has_source(storage: &Storage, repository: &RepositoryId, serials: &BTreeSet<S
     // The votes are read first, because a commit replaces a vote by the register.
     let votes = read_stored_votes(storage, repository)?;
     let mut writes = votes.iter().flat_map(|vote| &vote.transaction.writes);
-    Ok(writes.any(|write| write.name == *SOURCES_NAME && has_serial(&write.value))
-        || has_serial(&read_stored_value(storage, repository, &SOURCES_NAME)?))
+    Ok(writes.any(|write| write.name == *FORK_SOURCES_NAME && has_serial(&write.value))
+        || has_serial(&read_stored_value(storage, repository, &FORK_SOURCES_NAME)?))
 }
 
 /// Asks for the forks of `sources` by the receiver's stored state. Needs cluster version 7.
@@ -96,7 +91,7 @@ impl Repositories {
     pub(super) async fn list_fork_sources(&self, source: &Repository) -> Result<Vec<u8>> {
         let mut serials = Vec::new();
         if source.entry.is_fork {
-            let read = ReadRegister { repository: source.get_id().clone(), name: SOURCES_NAME.clone() };
+            let read = ReadRegister { repository: source.get_id().clone(), name: FORK_SOURCES_NAME.clone() };
             serials.extend(self.replicas.read_register(read).await?.into_iter().flatten());
         }
         if serials.len() >= MAX_FORK_DEPTH * size_of::<Serial>() {
@@ -117,7 +112,7 @@ impl Repositories {
     ) -> Result<()> {
         let swap = SwapRegister {
             repository: fork.clone(),
-            name: SOURCES_NAME.clone(),
+            name: FORK_SOURCES_NAME.clone(),
             expected: None,
             new: Some(serials.into()),
             removes_descendants: false,
