@@ -30,6 +30,7 @@ Each entry records one design decision, with the options that were tried and the
 - [Three fresh clocks decide the expiry of a token](fresh-clocks.md)
 - [Coverage-guided fuzzing](fuzzing.md)
 - [The generator over HTTPS, on the large repository](generator-over-https.md)
+- [Forks by hard links](forks.md)
 - [Golden bytes](golden-bytes.md)
 - [Restarting a group without a majority](group-recovery.md)
 - [The HTTP layer](http-layer.md)
