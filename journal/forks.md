@@ -64,7 +64,7 @@ Eight nodes, 125 forks of a 2 MiB source, created during kills and partitions. N
 
 | Finding | Result |
 | --- | --- |
-| After `cluster recover`, one node had 46 copies of the segment. Its nearest source had an empty disk, and so offered no segment. | The copy of a fork asks each source until one has segments. |
+| After `cluster recover`, one node had 46 copies of the segment. Its nearest source had an empty disk, and so offered no segment. | The copy of a fork asks each source until one has segments. With 32 forks of 1 MiB, a recovered node stores 2 MiB instead of 33. |
 | The size of a group counted a segment once per fork, so a repair could find no node with space. | It counts each segment key once. |
 | The search for forks needed a majority of every group. | It needs those of the erased repositories. |
 | A replica that missed the staging but received the transaction stored an unshared copy, at most 11 of 125 on one node. | Open. A link from the peer in that fetch would race with a staging that is only late. |

@@ -263,7 +263,7 @@ fn forks_are_complete_or_absent_and_share_files_after_kills_and_an_erased_disk()
 #[test]
 fn recovery_keeps_the_files_of_forks_shared() {
     const FORK_COUNT: usize = 32;
-    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let cluster = TestCluster::start_private(&["--set=group_count=1", "--near-rtt=12ms"]);
     let (source, local) = (cluster.create_remote(), GitRepository::create_empty());
     let oid = local.commit_file("template", generate_random_bytes(TEMPLATE_SIZE));
     local.run_git(&["push", &source.get_url(EAST_1), "main"]);
