@@ -153,7 +153,7 @@ async fn execute_call(cluster: &Cluster, call: &Call, origin: Origin) -> Result<
         Request::DeleteRepository => repositories.delete_repository(credential, name).await?,
         Request::UndeleteRepository => _ = repositories.undelete_repository(credential, name).await?,
         Request::PurgeRepository => {
-            repositories.purge_repositories(credential, name, PurgeScope::All).await?
+            repositories.purge_repositories(credential, name, PurgeScope::All).await?;
         }
         Request::RenameRepository { new_name } => {
             repositories.rename_repository(credential, name, &parse_name(new_name)).await?
@@ -273,7 +273,7 @@ async fn update_refs(
 }
 
 /// Reads and verifies every object that a clone of `root` needs.
-async fn read_closure(repository: Repository, root: ObjectId) -> Result<Response> {
+pub async fn read_closure(repository: Repository, root: ObjectId) -> Result<Response> {
     repository.read_all_refs().await?;
     let pin = repository.pin_retained_objects(&[root]).await?;
     if !pin.is_complete() {

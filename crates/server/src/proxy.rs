@@ -19,6 +19,7 @@ use crate::idempotency::IDEMPOTENCY_KEY_HEADER;
 pub(crate) const CONFIRM_EXPIRY_HEADER: HeaderName = HeaderName::from_static("refquorum-confirm-expiry");
 /// Marks the refusal of a node that is shutting down, which another replica would not repeat.
 pub(crate) const SHUTDOWN_HEADER: HeaderName = HeaderName::from_static("refquorum-shutdown");
+pub(crate) const PREFER_HEADER: HeaderName = HeaderName::from_static("prefer");
 /// Marks a refusal for the load of one node.
 pub(crate) const OVERLOAD_HEADER: HeaderName = HeaderName::from_static("refquorum-overload");
 /// Bounds the load that retries add when every replica is overloaded.
@@ -53,6 +54,7 @@ pub(crate) async fn forward_call(
             RANGE,
             GIT_PROTOCOL_HEADER,
             IDEMPOTENCY_KEY_HEADER,
+            PREFER_HEADER,
             const { HeaderName::from_static(SIGNATURE_HEADER) },
         ] {
             if let Some(value) = call.head.headers.get(&name) {

@@ -4,6 +4,7 @@ pub(crate) mod attachment;
 pub(crate) mod disk_space;
 pub(crate) mod division;
 pub(crate) mod fetch;
+pub(crate) mod fork_objects;
 pub(crate) mod insertion_gate;
 mod pack_copy;
 pub(crate) mod pack_stream;
@@ -55,6 +56,8 @@ pub(crate) struct ObjectTransfer {
     low_disks: disk_space::LowDisks,
     /// Has one permit for each byte that deferred attachments may still take.
     deferred_bytes: Arc<Semaphore>,
+    /// Held by the copy of the segments that a fork has from its source.
+    shared_copy_lock: tokio::sync::Mutex<()>,
 }
 
 /// The objects of one repository, and those on their way to it.
@@ -65,6 +68,7 @@ pub(crate) struct TransferTarget {
     transfers: Transfers,
     pub deferred_attachments: DeferredAttachments,
     pub gate: InsertionGate,
+    pub fork_permits: Semaphore,
 }
 
 impl Service for ObjectTransfer {
@@ -123,6 +127,7 @@ impl ObjectTransfer {
             copy_throttle: Throttle::new(config.copy_rate),
             send_throttle: Throttle::new(config.get_copy_send_rate()),
             deferred_bytes: Arc::new(Semaphore::new(MAX_DEFERRED_BYTES)),
+            shared_copy_lock: Default::default(),
             context,
         })
     }
@@ -135,6 +140,7 @@ impl ObjectTransfer {
             transfers: Transfers::default(),
             deferred_attachments: DeferredAttachments::new(self.deferred_bytes.clone()),
             gate: InsertionGate::default(),
+            fork_permits: Semaphore::new(fork_objects::MAX_CONCURRENT_FORK_COUNT),
         })
     }
 

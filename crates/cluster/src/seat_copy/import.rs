@@ -20,6 +20,7 @@ use crate::object_transfer::fetch::{Boundary, PackRequest, Purpose};
 use crate::replica_host::register_space::RegisterChange;
 use crate::replica_host::{NodeHost, ReplicaHandle, ReplicaHost, list_common_tips};
 use crate::rpc::{RpcResult, Service};
+use crate::tables::registers::catalog::FORK_SOURCES_NAME;
 use crate::tables::registers::horizon::Horizon;
 
 /// What one repository counts against `copy_rate`, in addition to its packs.
@@ -112,6 +113,7 @@ impl Importer<'_> {
         for _ in 0..MAX_SNAPSHOT_COUNT {
             let mut import = self.plan_import(repository, self.fetch_copies(repository).await?).await?;
             if previous_wants.is_none() && !import.pin.is_complete() {
+                pins.extend(self.copy_shared_segments(&import).await);
                 pins.extend(self.copy_packs(&mut import).await?);
             }
             let haves = previous_wants.unwrap_or_else(|| list_haves(&import.handle, &import.copies));
@@ -208,6 +210,23 @@ impl Importer<'_> {
         });
         import.pin = transfer.pin_objects(target, import.wants.clone()).await?;
         Ok(pin)
+    }
+
+    /// For a fork, continues until a source has segments. One may have an empty disk, or an unshared copy.
+    async fn copy_shared_segments(&self, import: &Import) -> Option<Pin> {
+        let (transfer, purpose) = (&self.driver.transfer, Purpose::Copy { is_throttled: self.is_throttled });
+        let erasure_count = Horizon::from_snapshots((&*import.handle, &import.copies)).erasure_count;
+        let mut registers = import.copies.iter().flat_map(|copy| &copy.registers);
+        let source_count =
+            if registers.any(|(name, _)| *name == *FORK_SOURCES_NAME) { usize::MAX } else { 1 };
+        for &(source, _) in self.sources.assumptions.iter().take(source_count) {
+            let pin =
+                transfer.copy_shared_segments(&import.handle.transfer, source, erasure_count, purpose).await;
+            if pin.is_some() {
+                return pin;
+            }
+        }
+        None
     }
 
     /// Fetches the absent objects that `source` has. `haves` are likely ancestors.

@@ -16,6 +16,10 @@ use crate::encoding::decode_value;
 
 pub(crate) static ROOT_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from_trusted("refs"));
 pub(crate) static ENTRY_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from_trusted("entry"));
+/// A register of a fork that never changes: the serials of its direct and indirect sources, all of which are in its
+/// group. It is outside the directory of the root, so that it outlasts an expiry. Needs cluster version 7.
+pub(crate) static FORK_SOURCES_NAME: LazyLock<RefName> =
+    LazyLock::new(|| RefName::from_trusted("fork-sources"));
 
 /// The settings that can change after the creation of a repository. They are part of its root.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,7 +55,7 @@ pub(crate) struct CatalogEntry {
     pub(crate) predecessor: Option<RepositoryId>,
     #[serde(with = "refquorum_types::added_field")]
     pub(crate) undelete_count: u64,
-    /// Unique to one attempt to undelete the repository, so that no entry is ever written twice.
+    /// Unique to one attempt to undelete the repository or to name a fork, so that no entry is ever written twice.
     #[serde(with = "refquorum_types::added_field")]
     pub(crate) undelete_nonce: u64,
     /// Omits the renames under disk formats 2 and 3.
@@ -66,6 +70,9 @@ pub(crate) struct CatalogEntry {
     /// For events. It omits the renames before cluster version 7.
     #[serde(with = "refquorum_types::added_field")]
     pub(crate) former_names: Option<FormerNames>,
+    /// A fork is in the group of its source, and exists only once its root has a record. Needs cluster version 7.
+    #[serde(with = "refquorum_types::added_field")]
+    pub(crate) is_fork: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,7 +84,7 @@ pub(crate) struct FormerNames {
 #[cfg(test)]
 refquorum_golden::register_type!("catalog-entry", CatalogEntry);
 
-/// The value of the root register. It is absent until the first rename, deletion or change of the settings.
+/// The value of the root register. Except in a fork, it is absent until the first rename, deletion or change of the settings.
 /// Each `nonce` makes a value unique, so that a rewrite fails the renames and undeletions in progress.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Root {
@@ -171,7 +178,9 @@ impl Root {
 
     pub fn validates_entry(&self, entry: &CatalogEntry) -> bool {
         match self {
-            Self::Unchanged { .. } => entry.rename_nonce.is_none() && entry.undelete_count == 0,
+            Self::Unchanged { .. } => {
+                entry.rename_nonce.is_none() && entry.undelete_count == 0 && !entry.is_fork
+            }
             Self::Named { name, .. } => *name == entry.name && entry.undelete_count == 0,
             Self::Recorded { record, .. } => {
                 record.state == RepositoryState::Live && record.entry.is_equivalent(entry)
