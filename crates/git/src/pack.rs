@@ -170,9 +170,14 @@ impl PackWriter {
     }
 
     fn add_entry(&mut self, entry_type: EntryType, data: &[u8]) -> u64 {
+        self.add_stream(entry_type, data.len() as u64, &deflate_bytes(data, self.compression))
+    }
+
+    /// Adds a zlib `stream` that inflates to `size` bytes.
+    pub(crate) fn add_stream(&mut self, entry_type: EntryType, size: u64, stream: &[u8]) -> u64 {
         let offset = self.data.len() as u64;
-        encode_entry_header(&mut self.data, entry_type, data.len() as u64);
-        self.data.extend_from_slice(&deflate_bytes(data, self.compression));
+        encode_entry_header(&mut self.data, entry_type, size);
+        self.data.extend_from_slice(stream);
         self.object_count += 1;
         offset
     }

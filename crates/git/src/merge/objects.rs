@@ -6,7 +6,11 @@ use refquorum_types::ObjectId;
 use crate::delta::create_delta;
 use crate::memory::PeakSize;
 use crate::object::{Commit, TreeDiff};
-use crate::{BYTES_PER_OID, ObjectKind, ObjectReader, OidMap, OidSet, PackWriter, Result, hash_object};
+use crate::pack::EntryType;
+use crate::{
+    BYTES_PER_OID, Delta, ObjectKind, ObjectReader, OidMap, OidSet, PackWriter, Result, StoredEntry,
+    hash_object,
+};
 
 /// The replicas fetch a larger object of a source, so that the other changes do not wait for its delta.
 const MAX_COPIED_SIZE: u64 = 1 << 20;
@@ -14,9 +18,15 @@ const MAX_COPIED_SIZE: u64 = 1 << 20;
 struct NewObject {
     oid: ObjectId,
     kind: ObjectKind,
-    data: Bytes,
-    /// The previous version, and the delta from it.
-    delta: Option<(ObjectId, Vec<u8>)>,
+    size: usize,
+    content: NewContent,
+}
+
+enum NewContent {
+    /// `delta` has the previous version, and the instructions that turn it into `data`.
+    Inflated { data: Bytes, delta: Option<(ObjectId, Vec<u8>)> },
+    /// The zlib stream of a stored entry.
+    Stored { stream: Vec<u8>, delta: Option<Delta> },
 }
 
 /// The stored objects, and those of the pack in memory.
@@ -46,20 +56,24 @@ impl<'a> NewObjects<'a> {
     pub fn truncate_objects(&mut self, object_count: usize) {
         for object in self.objects.drain(object_count..) {
             self.indexes.remove(&object.oid);
-            self.size -= object.data.len();
+            self.size -= object.size;
         }
     }
 
     pub fn find_size(&self, oid: &ObjectId) -> Result<u64> {
         match self.indexes.get(oid) {
-            Some(index) => Ok(self.objects[*index].data.len() as u64),
+            Some(index) => Ok(self.objects[*index].size as u64),
             None => Ok(self.reader.get_entry(oid)?.header.size),
         }
     }
 
     pub fn load_data(&self, oid: &ObjectId, kind: ObjectKind) -> Result<Bytes> {
         match self.indexes.get(oid).map(|index| &self.objects[*index]) {
-            Some(object) if object.kind == kind => Ok(object.data.clone()),
+            Some(NewObject { kind: new_kind, content: NewContent::Inflated { data, .. }, .. })
+                if *new_kind == kind =>
+            {
+                Ok(data.clone())
+            }
             _ => self.reader.load_data(oid, kind),
         }
     }
@@ -94,9 +108,12 @@ impl<'a> NewObjects<'a> {
     pub fn copy_object(&mut self, oid: ObjectId, kind: ObjectKind, previous: Option<ObjectId>) -> Result<()> {
         let mut pending = vec![(oid, kind, previous)];
         while let Some((oid, kind, previous)) = pending.pop() {
-            if !self.unreplicated_oids.contains(&oid)
-                || self.omits_object(&oid)
-                || self.find_size(&oid)? > MAX_COPIED_SIZE
+            if !self.unreplicated_oids.contains(&oid) || self.omits_object(&oid) {
+                continue;
+            }
+            let entry = self.reader.get_entry(&oid)?;
+            if entry.header.size > MAX_COPIED_SIZE
+                || kind == ObjectKind::Blob && self.copy_blob_stream(&entry, previous)?
             {
                 continue;
             }
@@ -121,6 +138,29 @@ impl<'a> NewObjects<'a> {
         Ok(())
     }
 
+    /// Adds the stream of `entry` without inflating it, if it is a blob whose delta base is `previous`, or both are
+    /// `None`. Returns false otherwise.
+    fn copy_blob_stream(&mut self, entry: &StoredEntry, previous: Option<ObjectId>) -> Result<bool> {
+        let (oid, kind, delta) = (entry.oid, entry.header.kind, entry.header.delta);
+        // `self.size` must bound the size of the pack, although a client can pad a stream or a delta.
+        let encoded_size = entry.header.compressed_size.max(delta.map_or(0, |delta| delta.size));
+        if kind != ObjectKind::Blob
+            || delta.map(|delta| delta.base) != previous
+            || encoded_size >= entry.header.size
+        {
+            return Ok(false);
+        }
+        let size = entry.header.size as usize;
+        self.charge_new_object(size)?;
+        // The caller's read repeats the lookup of a stale entry, and returns any other error.
+        let Ok(stream) = self.reader.read_stream(entry) else { return Ok(false) };
+        self.push_object(
+            NewObject { oid, kind, size, content: NewContent::Stored { stream, delta } },
+            previous,
+        );
+        Ok(true)
+    }
+
     fn omits_object(&self, oid: &ObjectId) -> bool {
         self.indexes.contains_key(oid) || self.stored_bases.contains(oid)
     }
@@ -135,29 +175,43 @@ impl<'a> NewObjects<'a> {
         if previous == Some(oid) || self.omits_object(&oid) {
             return Ok(());
         }
-        // The content, its delta and its entry in the pack.
-        let memory_size = 3 * (self.size + data.len()) + 4 * BYTES_PER_OID * self.objects.len();
-        self.reader.charge_bytes(self.peak_size.record_size(memory_size))?;
+        self.charge_new_object(data.len())?;
         let build_delta =
             |base| self.load_data(&base, kind).map(|base_data| (base, create_delta(&base_data, &data)));
         let delta = previous.map(build_delta).transpose()?.filter(|(_, delta)| delta.len() < data.len());
-        self.stored_bases
-            .extend(delta.iter().map(|(base, _)| *base).filter(|base| !self.indexes.contains_key(base)));
-        self.size += data.len();
-        self.indexes.insert(oid, self.objects.len());
-        self.objects.push(NewObject { oid, kind, data, delta });
+        let (size, base) = (data.len(), delta.as_ref().map(|(base, _)| *base));
+        self.push_object(NewObject { oid, kind, size, content: NewContent::Inflated { data, delta } }, base);
         Ok(())
+    }
+
+    /// Charges the content of an object of `size` bytes, its delta and its entry in the pack.
+    fn charge_new_object(&mut self, size: usize) -> Result<()> {
+        let memory_size = 3 * (self.size + size) + 4 * BYTES_PER_OID * self.objects.len();
+        self.reader.charge_bytes(self.peak_size.record_size(memory_size))
+    }
+
+    fn push_object(&mut self, object: NewObject, delta_base: Option<ObjectId>) {
+        self.stored_bases.extend(delta_base.filter(|base| !self.indexes.contains_key(base)));
+        self.size += object.size;
+        self.indexes.insert(object.oid, self.objects.len());
+        self.objects.push(object);
     }
 
     /// Returns a thin pack.
     pub fn build_pack(self) -> Result<Bytes> {
         let mut pack = PackWriter::new(self.reader.get_object_format());
-        for NewObject { kind, data, delta, .. } in self.objects {
+        for NewObject { kind, size, content, .. } in self.objects {
             // The delta of a tree is mostly an oid.
             pack.set_compression_level(u8::from(kind != ObjectKind::Tree));
-            match delta {
-                Some((base, delta)) => pack.add_ref_delta(&base, &delta),
-                None => pack.add_object(kind, &data),
+            match content {
+                NewContent::Inflated { delta: Some((base, delta)), .. } => pack.add_ref_delta(&base, &delta),
+                NewContent::Inflated { data, delta: None } => pack.add_object(kind, &data),
+                NewContent::Stored { stream, delta: Some(Delta { base, size, .. }) } => {
+                    pack.add_stream(EntryType::RefDelta { base }, size, &stream)
+                }
+                NewContent::Stored { stream, delta: None } => {
+                    pack.add_stream(EntryType::Whole(kind), size as u64, &stream)
+                }
             };
         }
         Ok(pack.finish_pack()?.into())

@@ -112,6 +112,36 @@ fn copies_the_unreplicated_objects_of_a_source_into_the_pack() {
 }
 
 #[test]
+fn copies_the_stored_streams_of_blobs_and_merges_a_later_change_with_them() {
+    let build_text = |name| String::from_iter((0..500).map(|index| format!("{name} {}\n", index * index)));
+    let (base_text, added_text) = (build_text("base"), build_text("added"));
+    let [repository, peer] = [(); 2].map(|()| Repository::new(SHA1));
+    let [(base, tip), _] = [&repository, &peer].map(|repository| {
+        let base = repository.commit_files(None, &[("edited", &base_text)]).0;
+        (base, repository.commit_files(Some(base), &[("other", "other")]).0)
+    });
+    let prefix = build_text("prefix");
+    let (first_text, second_text) = (format!("{prefix}{base_text}"), format!("{base_text}suffix\n"));
+    let first = repository.commit_files(Some(base), &[("edited", &first_text), ("added", &added_text)]);
+    let second = repository.commit_files(Some(base), &[("edited", &second_text)]);
+    let cache = &mut AncestorCache::default();
+    let mut builder = BatchBuilder::new(repository.get_reader(), cache, tip, 0).unwrap();
+    for (source, manifest) in [&first, &second] {
+        let oids = Vec::from_iter(manifest.entries.iter().map(|entry| entry.oid));
+        builder.add_change(&create_change(*source, Rebase), &oids).unwrap();
+    }
+    let new_tip = builder.get_tip();
+    peer.store_pack(builder.build_pack().unwrap().into()).unwrap();
+    assert_eq!(read_file(&peer, new_tip, "edited").unwrap(), format!("{prefix}{second_text}"));
+    assert_eq!(read_file(&peer, new_tip, "added").unwrap(), added_text);
+    let blobs = Vec::from_iter(first.1.entries.iter().filter(|entry| entry.header.kind == ObjectKind::Blob));
+    assert_eq!((blobs.len(), blobs.iter().filter(|entry| entry.header.delta.is_some()).count()), (2, 1));
+    for entry in blobs {
+        assert_eq!(peer.get_reader().find_header(&entry.oid).unwrap(), Some(entry.header));
+    }
+}
+
+#[test]
 fn follows_a_tip_that_other_updates_move() {
     let (repository, cache) = (Repository::new(SHA1), &mut AncestorCache::default());
     let commit_file = |parent, path| repository.commit_files(parent, &[(path, path)]).0;
