@@ -221,10 +221,10 @@ async fn commit_batch(
         changes[..outcomes.len()].iter().filter(has_receipt).map(|change| &change.writer).collect();
     let update =
         RefUpdate { name: changes[0].request.target.clone(), old_oid: branch.tip, new_oid: Some(new_tip) };
-    let (writer, commands) = (
-        Writer::combine_writers(context, &writers),
-        repository.build_landing_commands(branch, &receipts).await?,
-    );
+    let mut writer = Writer::combine_writers(context, &writers);
+    // All changes of the branch wait for this validation, so it has the priority of the build.
+    writer.validation_pool = BlockingPool::NormalPriority;
+    let commands = repository.build_landing_commands(branch, &receipts).await?;
     let results = repository
         .update_refs_and_registers(&writer, &[update], commands, None, true, Some(PackData::Memory(pack)))
         .await?;

@@ -64,6 +64,8 @@ pub struct Writer {
     pub is_admin: bool,
     /// Replaces the credential's token in the history and in events, for an update on behalf of several tokens.
     pub actor_override: Option<Option<Arc<Actor>>>,
+    /// Validates a pack that is too large for an async worker.
+    pub(crate) validation_pool: BlockingPool,
 }
 
 impl Writer {
@@ -80,6 +82,7 @@ impl Writer {
             is_import: false,
             is_admin: false,
             actor_override: None,
+            validation_pool: BlockingPool::LowPriority,
         }
     }
 }
@@ -295,7 +298,7 @@ impl Update<'_> {
                     Ok(pack) => confirmed.store_pack(pack, &new_oids).map(Ok),
                     Err(incomplete_pack) => Ok(Err(incomplete_pack)),
                 };
-            match repositories.context.run_blocking(ingest_pack).await? {
+            match repositories.context.run_in_pool(self.writer.validation_pool, ingest_pack).await? {
                 Ok((stored_pack, pin)) => {
                     self.stored_pack = stored_pack;
                     self.pins.push(pin);
