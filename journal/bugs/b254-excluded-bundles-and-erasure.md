@@ -24,5 +24,5 @@
 - **Limits:** a repeated purge finds a bundle only on a responsive node. A name keeps the last 1,024 ids.
   An erasure examines the newest 65,536 entries of its coordinator, and the register keeps 512 values. An interrupted erasure records nothing. An erased value without a hash is saved and reported (B272).
   So is one whose successor has been removed too, which an independent reviewer (a model) showed with two erasures of one ref.
-  A deleted ref has no successor. Its erased value is omitted with its ancestors, even if a newer ref that reached them is damaged on every source.
+  A deleted ref has no successor. Its erased value is omitted with its ancestors, even if a newer ref that reached them is damaged on every source. The same holds for ancestors that the successor of a forced update does not reach.
 - **Tests:** `sequences::excluded_bundles`, `recovery::bundle_files`.
