@@ -1,7 +1,7 @@
 # Landing changes on a busy branch
 
 One near replica applies the queued changes to the tip in memory, and commits each batch like one push, with a compare-and-swap of
-the branch and its receipts. The target of 2,000 changes per second at a p99 of 100 ms has not been shown.
+the branch and its receipts. It sustains 2,000 changes per second for 5 s, but only one of three runs had the target's p99 of 100 ms.
 
 ## Problem
 
@@ -42,12 +42,34 @@ for receipts ran beside the build. No change was refused or lost.
 | 60,000 | 1,450 | 124 ms | 330 ms |
 | 300,000 | 753 | 5.7 s | 10.1 s |
 
-Both runs had batches of 90 changes or more. A batch above 128 KiB is validated on the low-priority pool, and the replicas fetch one above
-256 KiB. The validation also hashes every object a second time.
+Both runs had batches of 90 changes or more. The replicas fetch a batch above 256 KiB.
+
+### Stored streams and the priority of the validation
+
+In a profile of a release build at 500 changes per second, the tree merge was a minor cost. Of the 206 samples in the build of the batches, 64 compressed
+objects and 40 loaded them. The insertion of packs spent 81 of its 225 on hashing stored duplicates, which it needs only if the new stream differs.
+
+1. The batch now copies the stored stream of a blob that is whole and new, or a delta on its previous version.
+2. A batch above 128 KiB is validated at normal priority instead of on the low-priority pool, because every change of the branch waits for it.
+
+`bench land --large --commits 1000 --branches 2000 --seed 2 --duration 5s` offers 2,000 changes per second. These are three alternating runs of each
+commit in the `simulation` profile, over HTTP, on new clusters. The 32 cores were shared, and also compiled and ran tests. No request failed.
+
+| Commit | Landed per second | p50 in ms | p99 in ms | p99 of the site `east` | CPU time of the nodes in s |
+| --- | --- | --- | --- | --- | --- |
+| 653ec5d3 | 1,560, 1,651, 1,981 | 831, 586, 51 | 1,655, 1,294, 348 | 1,499, 1,147, 160 | 75.6, 71.6, 64.1 |
+| 6bb64247, with both changes | 1,982, 1,983, 1,984 | 44, 29, 25 | 231, 102, 94 | 110, 58, 50 | 61.2, 63.7, 63.9 |
+
+The gain of each change alone, higher rates and longer runs were not measured. Both commits became faster from run to run, so the noise is large.
+
+The limit is the sequence of read, build, validation and commit, one batch of at most 128 changes at a time: 2,000 per second need a cycle below 64 ms.
+The validation hashes every object a second time. Each waiting change also occupies a peer connection, and with a backlog, opening those
+took 7% of the nodes' samples on the calling side alone.
 
 ## Wrong guesses
 
 - **A library that follows Git agrees with every Git.** See above.
+- **The directory of 5,000 files makes the tree merge the largest cost.** Encoding trees had 6 of the build's 206 samples.
 - **The errors of an update can cross the wire.** `RefError` has static strings and grows with each rule, so a landing has its own result type.
 
 ## A rejection for an object of the landing's own pack
