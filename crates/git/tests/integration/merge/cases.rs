@@ -1,8 +1,9 @@
 //! Histories for which a wrong merge base or an ignored attribute would lose a change.
 
 use LandingMethod::{Merge, Rebase, Squash};
-use refquorum_git::ObjectKind;
+use refquorum_git::delta::create_delta;
 use refquorum_git::object::encode_commit;
+use refquorum_git::{ObjectKind, PackWriter, hash_object};
 
 use super::*;
 
@@ -122,6 +123,10 @@ fn copies_the_stored_streams_of_blobs_and_merges_a_later_change_with_them() {
     });
     let prefix = build_text("prefix");
     let (first_text, second_text) = (format!("{prefix}{base_text}"), format!("{base_text}suffix\n"));
+    let hash_blob = |text: &str| hash_object(SHA1, ObjectKind::Blob, text.as_bytes()).unwrap();
+    let mut writer = PackWriter::new(SHA1);
+    writer.add_ref_delta(&hash_blob(&base_text), &create_delta(base_text.as_bytes(), first_text.as_bytes()));
+    repository.store_pack(writer.finish_pack().unwrap()).unwrap();
     let first = repository.commit_files(Some(base), &[("edited", &first_text), ("added", &added_text)]);
     let second = repository.commit_files(Some(base), &[("edited", &second_text)]);
     let cache = &mut AncestorCache::default();
@@ -134,10 +139,10 @@ fn copies_the_stored_streams_of_blobs_and_merges_a_later_change_with_them() {
     peer.store_pack(builder.build_pack().unwrap().into()).unwrap();
     assert_eq!(read_file(&peer, new_tip, "edited").unwrap(), format!("{prefix}{second_text}"));
     assert_eq!(read_file(&peer, new_tip, "added").unwrap(), added_text);
-    let blobs = Vec::from_iter(first.1.entries.iter().filter(|entry| entry.header.kind == ObjectKind::Blob));
-    assert_eq!((blobs.len(), blobs.iter().filter(|entry| entry.header.delta.is_some()).count()), (2, 1));
-    for entry in blobs {
-        assert_eq!(peer.get_reader().find_header(&entry.oid).unwrap(), Some(entry.header));
+    for (text, is_delta) in [(&first_text, true), (&added_text, false)] {
+        let [header, copied_header] = [&repository, &peer]
+            .map(|repository| repository.get_reader().find_header(&hash_blob(text)).unwrap().unwrap());
+        assert_eq!((header.delta.is_some(), copied_header), (is_delta, header));
     }
 }
 
