@@ -1,8 +1,9 @@
 //! Histories for which a wrong merge base or an ignored attribute would lose a change.
 
 use LandingMethod::{Merge, Rebase, Squash};
-use refquorum_git::ObjectKind;
+use refquorum_git::delta::create_delta;
 use refquorum_git::object::encode_commit;
+use refquorum_git::{ObjectKind, PackWriter, hash_object};
 
 use super::*;
 
@@ -108,6 +109,40 @@ fn copies_the_unreplicated_objects_of_a_source_into_the_pack() {
         let oid = builder.add_change(&create_change(source, method), &oids).unwrap();
         peer.store_pack(builder.build_pack().unwrap().into()).unwrap();
         assert_eq!(read_file(&peer, oid, "c/d/e").unwrap(), "e");
+    }
+}
+
+#[test]
+fn copies_the_stored_streams_of_blobs_and_merges_a_later_change_with_them() {
+    let build_text = |name| String::from_iter((0..500).map(|index| format!("{name} {}\n", index * index)));
+    let (base_text, added_text) = (build_text("base"), build_text("added"));
+    let [repository, peer] = [(); 2].map(|()| Repository::new(SHA1));
+    let [(base, tip), _] = [&repository, &peer].map(|repository| {
+        let base = repository.commit_files(None, &[("edited", &base_text)]).0;
+        (base, repository.commit_files(Some(base), &[("other", "other")]).0)
+    });
+    let prefix = build_text("prefix");
+    let (first_text, second_text) = (format!("{prefix}{base_text}"), format!("{base_text}suffix\n"));
+    let hash_blob = |text: &str| hash_object(SHA1, ObjectKind::Blob, text.as_bytes()).unwrap();
+    let mut writer = PackWriter::new(SHA1);
+    writer.add_ref_delta(&hash_blob(&base_text), &create_delta(base_text.as_bytes(), first_text.as_bytes()));
+    repository.store_pack(writer.finish_pack().unwrap()).unwrap();
+    let first = repository.commit_files(Some(base), &[("edited", &first_text), ("added", &added_text)]);
+    let second = repository.commit_files(Some(base), &[("edited", &second_text)]);
+    let cache = &mut AncestorCache::default();
+    let mut builder = BatchBuilder::new(repository.get_reader(), cache, tip, 0).unwrap();
+    for (source, manifest) in [&first, &second] {
+        let oids = Vec::from_iter(manifest.entries.iter().map(|entry| entry.oid));
+        builder.add_change(&create_change(*source, Rebase), &oids).unwrap();
+    }
+    let new_tip = builder.get_tip();
+    peer.store_pack(builder.build_pack().unwrap().into()).unwrap();
+    assert_eq!(read_file(&peer, new_tip, "edited").unwrap(), format!("{prefix}{second_text}"));
+    assert_eq!(read_file(&peer, new_tip, "added").unwrap(), added_text);
+    for (text, is_delta) in [(&first_text, true), (&added_text, false)] {
+        let [header, copied_header] = [&repository, &peer]
+            .map(|repository| repository.get_reader().find_header(&hash_blob(text)).unwrap().unwrap());
+        assert_eq!((header.delta.is_some(), copied_header), (is_delta, header));
     }
 }
 
