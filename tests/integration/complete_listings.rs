@@ -49,14 +49,20 @@ fn lists_each_renamed_repository_once_while_it_is_renamed_again() {
         .expect_status(422);
 }
 
-/// Forwards one request with `limit=1`, after it has passed the request line to `inspect_request`.
-fn forward_request(cluster: &TestCluster, socket: TcpStream, inspect_request: impl FnOnce(&str)) {
+/// Forwards one request with `limit`, after it has passed the request line to `inspect_request`.
+fn forward_request(
+    cluster: &TestCluster,
+    socket: TcpStream,
+    limit: usize,
+    inspect_request: impl FnOnce(&str),
+) {
     let mut input = BufReader::new(&socket);
     let lines: Vec<_> =
         input.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
     inspect_request(&lines[0]);
     let parse_length = |line: &String| line.to_lowercase().strip_prefix("content-length: ")?.parse().ok();
-    let head = lines.join("\r\n").replace("limit=1000", "limit=1") + "\r\nConnection: close\r\n\r\n";
+    let head =
+        lines.join("\r\n").replace("limit=1000", &format!("limit={limit}")) + "\r\nConnection: close\r\n\r\n";
     let mut upstream = cluster.connect_socket(EAST_1);
     let body = input.take(lines.iter().find_map(parse_length).unwrap_or(0));
     std::io::copy(&mut head.as_bytes().chain(body), &mut upstream).unwrap();
@@ -101,7 +107,7 @@ fn exports_and_lists_a_repository_that_is_renamed_into_an_earlier_page_of_every_
         });
         while !process.is_finished() {
             match listener.accept() {
-                Ok((socket, _)) => forward_request(&cluster, socket, &mut move_repository),
+                Ok((socket, _)) => forward_request(&cluster, socket, 1, &mut move_repository),
                 Err(_) => std::thread::sleep(std::time::Duration::from_millis(2)),
             }
         }
@@ -109,4 +115,35 @@ fn exports_and_lists_a_repository_that_is_renamed_into_an_earlier_page_of_every_
     for name in ["skipped/a", "skipped/m"] {
         assert_eq!(read_manifest(&find_newest_generation(&directory, name))["name"], name);
     }
+}
+
+#[test]
+fn lists_an_owner_of_one_page_without_a_scan_for_renames() {
+    let cluster = TestCluster::get_shared();
+    ["unpaged/m", "unpaged/z"].into_iter().for_each(|name| create_repository(&cluster, name));
+    rename_repository(&cluster, "unpaged/z", "unpaged/a");
+    for query in ["limit=1", "start_after=unpaged/a", "renamed=true"] {
+        let page = cluster.call_api(WEST_1, "GET", &format!("repos/unpaged?{query}"), &Value::Null);
+        assert_eq!(page.expect_json(200)["is_complete"], false, "query={query}");
+    }
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let mut command = create_command(&["repo", "list", "unpaged", "--url", &url]);
+    command.env("REFQUORUM_TOKEN", &cluster.description.admin_token);
+    let mut request_lines = Vec::new();
+    let output = std::thread::scope(|scope| {
+        let process = scope.spawn(|| expect_success(&mut command));
+        while !process.is_finished() {
+            match listener.accept() {
+                Ok((socket, _)) => {
+                    forward_request(&cluster, socket, 1000, |line| request_lines.push(line.to_owned()))
+                }
+                Err(_) => std::thread::sleep(std::time::Duration::from_millis(2)),
+            }
+        }
+        process.join().unwrap()
+    });
+    assert_eq!(output.lines().collect::<Vec<_>>(), ["unpaged/a", "unpaged/m"]);
+    assert!(request_lines.iter().all(|line| !line.contains("renamed")), "request_lines={request_lines:?}");
 }

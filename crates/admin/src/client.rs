@@ -354,7 +354,11 @@ impl Client {
         };
         let mut entries = Vec::new();
         for owner in owners.iter().map(Some).chain(owners.is_empty().then_some(None)) {
-            entries.extend(self.read_repository_pages(&build_path(owner))?);
+            let (owner_entries, is_complete) = self.read_repository_pages(&build_path(owner))?;
+            if is_complete && owners.len() <= 1 {
+                return Ok(owner_entries);
+            }
+            entries.extend(owner_entries);
         }
         // One listing covers several owners, because a rename can move a repository between them.
         let path = build_path(owners.first().filter(|_| owners.len() == 1)) + "&renamed=true";
@@ -362,7 +366,7 @@ impl Client {
             owners.is_empty()
                 || name.as_str().split_once('/').is_some_and(|(owner, _)| owners.contains(&owner))
         };
-        entries.extend(self.read_repository_pages(&path)?.into_iter().filter(is_selected));
+        entries.extend(self.read_repository_pages(&path)?.0.into_iter().filter(is_selected));
         let mut seen_ids = HashSet::new();
         entries.reverse();
         entries.retain(|(_, id)| id.is_empty() || seen_ids.insert(id.clone()));
@@ -370,12 +374,16 @@ impl Client {
         Ok(entries)
     }
 
-    fn read_repository_pages(&self, first_path: &str) -> Result<Vec<(RepositoryName, String)>> {
+    /// Returns the entries of all pages, and the `is_complete` of the last one.
+    fn read_repository_pages(&self, first_path: &str) -> Result<(Vec<(RepositoryName, String)>, bool)> {
         #[derive(Deserialize)]
         struct Page {
             repositories: Vec<String>,
             ids: Vec<Option<String>>,
             next_start_after: Option<String>,
+            /// Earlier releases omit it.
+            #[serde(default)]
+            is_complete: bool,
         }
         let (mut ids, mut cursor) = (Vec::new(), String::new());
         loop {
@@ -383,7 +391,7 @@ impl Client {
             for (name, id) in page.repositories.iter().zip(page.ids) {
                 ids.push((RepositoryName::parse_str(name)?, id.unwrap_or_default()));
             }
-            let Some(start_after) = page.next_start_after else { return Ok(ids) };
+            let Some(start_after) = page.next_start_after else { return Ok((ids, page.is_complete)) };
             cursor = format!("&start_after={start_after}");
         }
     }

@@ -32,6 +32,8 @@ pub struct RepositoryPage {
     pub ids: Vec<Option<RepositoryId>>,
     /// The `start_after` of the next page, or `None` after the last page.
     pub next_start_after: Option<RepositoryName>,
+    /// Whether this is the only page, and no rename can have hidden a repository from it.
+    pub is_complete: bool,
 }
 
 /// Asks for the first names that have a catalog register or a vote on the receiver.
@@ -135,5 +137,6 @@ fn build_page(request: &ListNames, rounds: &[Observations]) -> (RepositoryPage, 
     let is_truncated = ids_by_name.len() > request.limit;
     let (names, ids): (Vec<_>, _) = ids_by_name.into_iter().take(request.limit).unzip();
     let next_start_after = if is_truncated { names.last() } else { last_name }.cloned();
-    (RepositoryPage { names, ids, next_start_after }, is_complete)
+    let is_only_page = request.start_after.is_none() && next_start_after.is_none();
+    (RepositoryPage { names, ids, next_start_after, is_complete: is_complete && is_only_page }, is_complete)
 }

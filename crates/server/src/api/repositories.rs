@@ -312,6 +312,8 @@ struct RepositoryList {
     ids: Vec<Option<String>>,
     /// The `start_after` of the next page, or null after the last page.
     next_start_after: Option<String>,
+    /// Whether this one page has every repository, so that no listing with `renamed` is needed.
+    is_complete: bool,
 }
 
 /// List the repositories of an owner. Needs an admin token or the operation `read`.
@@ -351,6 +353,7 @@ async fn list_page(call: &Call<'_>, prefix: &str) -> Result<Response> {
         repositories: page.names.iter().map(ToString::to_string).collect(),
         ids: page.ids.iter().map(|id| id.as_ref().map(format_repository_id)).collect(),
         next_start_after: page.next_start_after.map(|name| name.to_string()),
+        is_complete: page.is_complete,
     };
     Ok(build_json_response(StatusCode::OK, &list))
 }
@@ -385,7 +388,8 @@ async fn list_renamed_page(
     let format_entry = |(name, id): &(RepositoryName, _)| (name.to_string(), Some(format_repository_id(id)));
     let (repositories, ids) = page.repositories.iter().map(format_entry).unzip();
     let next_start_after = page.next_start_after.map(encode_renamed_cursor);
-    Ok(build_json_response(StatusCode::OK, &RepositoryList { repositories, ids, next_start_after }))
+    let list = RepositoryList { repositories, ids, next_start_after, is_complete: false };
+    Ok(build_json_response(StatusCode::OK, &list))
 }
 
 #[derive(Serialize, ToSchema)]
