@@ -79,6 +79,7 @@ Each entry records one design decision, with the options that were tried and the
 - [The schedule of the scrub](scrub-schedule.md)
 - [Copying a seat](seat-copy.md)
 - [Separate machines](separate-machines.md)
+- [100 nodes and 4 million repositories](hundred-nodes.md)
 - [Shutdown tickets](shutdown-tickets.md)
 - [Simulating the replication protocol](simulation.md)
 - [One connection per push](single-connection.md)
