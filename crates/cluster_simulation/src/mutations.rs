@@ -3,7 +3,7 @@
 use refquorum_simulation::mutation::Expectation::{Stuck, Unsafe, UnsafeFromSeed};
 use refquorum_simulation::mutation::Mutation;
 
-use crate::FIRST_CLOCK_SEED;
+use crate::{FIRST_CLOCK_SEED, FIRST_LANDING_SEED};
 
 pub const MUTATIONS: &[Mutation] = &[
     Mutation {
@@ -115,7 +115,7 @@ pub const MUTATIONS: &[Mutation] = &[
     },
     Mutation {
         name: "landing-ignores-archived-receipts",
-        expectation: Unsafe,
+        expectation: UnsafeFromSeed(FIRST_LANDING_SEED),
         substitutions: &[[
             "cluster/repository/landing_receipts",
             "self.find_archived_receipts(digests.clone()).await?",
@@ -124,7 +124,7 @@ pub const MUTATIONS: &[Mutation] = &[
     },
     Mutation {
         name: "landing-is-refused-after-an-unknown-attempt",
-        expectation: Unsafe,
+        expectation: UnsafeFromSeed(FIRST_LANDING_SEED),
         substitutions: &[[
             "cluster/landing/mod",
             "unknown_reason = Some(reason.clone())",

@@ -139,7 +139,12 @@ impl Fixture {
     async fn start_upload(&self) -> Upload {
         let (oid, pack) = build_blob_pack();
         let updates = vec![build_creation(oid)];
-        let streams = self.open_coordinator().await.start_pack_streams(self.credential, &updates).unwrap();
+        let coordinator = self.open_coordinator().await;
+        // On a loaded machine, a peer can be unresponsive for a moment, and would then get no stream.
+        let list_peers =
+            || coordinator.repositories.context.list_responsive_replicas(coordinator.get_id().group);
+        wait_until("four peers are responsive", || list_peers().len() == 4).await;
+        let streams = coordinator.start_pack_streams(self.credential, &updates).unwrap();
         let mut file = self.nodes[0].cluster.context.create_spool_file().unwrap();
         for chunk in pack.chunks(100_000) {
             file.write_all(chunk).unwrap();
