@@ -12,7 +12,6 @@ Each entry records one design decision, with the options that were tried and the
 - [Base packs for clones](clone-base-packs.md)
 - [Clones of the large repository](clone-prefixes.md)
 - [Snapshots for depth-1 clones](clone-snapshot.md)
-- [Clone snapshots across restarts](snapshot-restarts.md)
 - [Simulating whole nodes](cluster-simulation.md)
 - [Cluster version and rolling upgrades](cluster-version.md)
 - [Exact walks without generation numbers](commit-walks.md)
@@ -28,13 +27,14 @@ Each entry records one design decision, with the options that were tried and the
 - [The event feed](event-feed.md)
 - [Exports as chains of immutable generations](export-generations.md)
 - [Extensible formats](extensible-formats.md)
+- [Forks by hard links](forks.md)
 - [Three fresh clocks decide the expiry of a token](fresh-clocks.md)
 - [Coverage-guided fuzzing](fuzzing.md)
 - [The generator over HTTPS, on the large repository](generator-over-https.md)
-- [Forks by hard links](forks.md)
 - [Golden bytes](golden-bytes.md)
 - [Restarting a group without a majority](group-recovery.md)
 - [The HTTP layer](http-layer.md)
+- [100 nodes and 4 million repositories](hundred-nodes.md)
 - [The header `Idempotency-Key`, and signed requests](idempotency-header.md)
 - [Idempotent commit creation](idempotency.md)
 - [The cost of an idle node](idle-cost.md)
@@ -87,11 +87,11 @@ Each entry records one design decision, with the options that were tried and the
 - [The schedule of the scrub](scrub-schedule.md)
 - [Copying a seat](seat-copy.md)
 - [Separate machines](separate-machines.md)
-- [100 nodes and 4 million repositories](hundred-nodes.md)
 - [Shutdown tickets](shutdown-tickets.md)
 - [Simulating the replication protocol](simulation.md)
 - [One connection per push](single-connection.md)
 - [The cost of a small fetch](small-fetches.md)
+- [Clone snapshots across restarts](snapshot-restarts.md)
 - [The log, the index and the collector](storage-engine.md)
 - [Exports without a clone, and restores as one pack](streamed-exports.md)
 - [TLS provider and key exchange groups](tls.md)
