@@ -74,6 +74,7 @@ Each entry records one design decision, with the options that were tried and the
 - [Rounds on the reader threads](read-rounds.md)
 - [A complete ref history without work on the push path](ref-history.md)
 - [The speed and feature work that was taken back](refused-speed-work.md)
+- [The measurements of 0.7.0](release-measurements.md)
 - [Limits of repairs, and returning nodes](repair-limits.md)
 - [Returning and slow replicas](replica-selection.md)
 - [Threads around a hot replica](replica-threading.md)

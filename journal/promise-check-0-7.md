@@ -48,3 +48,13 @@ Time limits below 60 s were not checked, because the machine had a load average 
 
 B405 appeared in a run that passed. One node had logged `FORMAT failed its checksum` although no fault had damaged its disk, and the four other replicas hid the loss.
 The first guess was a fault of the harness, whose `cp -a` had no `sync`; but the manual asks for none. The checker now fails on any corruption that no fault explains.
+
+## The final code
+
+| Check of f63de4cf | Result |
+| --- | --- |
+| The independent checker, also with 124 forks | No violation, and all 18 injected ones are reported. |
+| `refquorum check` beside it, 85,836 operations | **Four violations (B406).** After `flip-bytes` on east-2, two clones and two collections were the first to read damaged objects there, and failed with an error. Clones through the six other nodes succeeded, and the pack was rewritten 1.4 s after the first failed clone. 0.6.0 has the same error path. It was not fixed, and the run was not repeated. |
+| 186 reproductions | 174 pass. B33, B108 and B120 fail as listed, and seven pass when adapted. Two fail in their setup, so they check nothing: one expects an export to clone, and `lost_connection_stops_catch_up` saw no download from its source, although its adaptation passed on 559d3663. |
+| `mutate` | All 96 of the protocol and 13 of whole nodes meet their expectation; all but two ran before the last merges. The two of landing had searched only seeds without landings. |
+| Two cores | A test with two clusters waited for its own permit. With that fix the integration tests passed in 46 minutes, before the last merges. The tests of the changed areas passed on f63de4cf. |

@@ -2,6 +2,11 @@
 
 These commits are in the history of `main` without their changes. None has passed an independent review. All figures are single runs on a shared machine.
 
+## Instrumented builds
+
+eb48057f has the switches behind [the ranking of replicas](replica-selection.md), and 9e1edab9 the generator of [the 100-node run](hundred-nodes.md).
+5755342a is [the backoff of barriers](bugs/b400-b401-overload-and-returning-site.md), and 6ea8a64d its message counters.
+
 ## TLS handshakes: 3191b877 and 716fe17f
 
 SHA-384 was the node's largest cryptographic cost. 3191b877 prefers a SHA-256 cipher suite, which by the profile saves at most 0.15 of a push's 2.4 ms, and [gained nothing measurable](push-timeline.md#experiments).
