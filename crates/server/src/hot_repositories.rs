@@ -126,7 +126,7 @@ impl HotRepositories {
         rates.advance_time(now);
         for (key, (name, count)) in samples.drain() {
             let (share, is_read) = (f64::from(count) * sample_share, key & READ_BIT != 0);
-            if !mark_if_hot(key, share) && has_several_owners {
+            if !mark_if_hot(key, share) && has_several_owners && !{ static V: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("X_NO_OWNER").is_some()); *V } {
                 *owner_shares.entry(self.compute_key(get_owner(&name), is_read)).or_default() += share;
             }
             rates.add_requests(name, is_read, SAMPLE_COST * count);

@@ -39,7 +39,7 @@ pub(crate) async fn forward_call(
     mut create_request: impl FnMut() -> Result<Request<Body>>,
 ) -> Result<Forwarded> {
     let hot_permit = get_executor_kind().is_hot.then(|| HOT_LIMIT.take_permit()).transpose()?;
-    let retry_count = if is_write || hot_permit.is_some() { 0 } else { MAX_OVERLOAD_RETRY_COUNT };
+    let retry_count = if (is_write && !{ static V: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("X_WRITES").is_some()); *V }) || { static V: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("X_NO_RETRY").is_some()); *V } || hot_permit.is_some() { 0 } else { MAX_OVERLOAD_RETRY_COUNT };
     let mut last_error = ClusterError::Elsewhere(Vec::new());
     for index in 0..nodes.len() {
         let mut request = create_request()?;

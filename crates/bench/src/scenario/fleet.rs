@@ -30,7 +30,7 @@ use crate::report::round_value;
 use crate::run::{PhaseKind, Run, count_threads};
 use crate::worker::{Attempt, BackgroundJob, Worker, WorkerGroup, run_with_background};
 
-const OWNER_COUNT: usize = 4096;
+const OWNER_COUNT: usize = 1;
 /// One in this many repositories has hundreds or thousands of files and some history.
 const LARGE_REPOSITORY_INTERVAL: usize = 10_000;
 /// Replaces `LARGE_REPOSITORY_INTERVAL` with `--size-spread`.

@@ -239,7 +239,7 @@ impl AntiEntropy {
             if page.has_changes {
                 unlogged_weight += PAGE_WEIGHT + change_count;
             }
-            if unlogged_weight >= MAX_UNLOGGED_WEIGHT && skipped.is_none() {
+            if (unlogged_weight >= MAX_UNLOGGED_WEIGHT || (page.has_changes && { static V: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("X_NO_CURSOR").is_some()); *V })) && skipped.is_none() {
                 unlogged_weight = 0;
                 self.context.storage.put_metadata(&key, Some(&encode_value(&cursor)));
             }

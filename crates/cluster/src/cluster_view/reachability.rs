@@ -104,7 +104,7 @@ impl NodeContext {
     /// Like [`Self::list_responsive_replicas`], but a replica's queueing delay counts as distance.
     pub(crate) fn list_proxy_targets(&self, group: GroupId) -> Vec<NodeId> {
         let now = Instant::now();
-        self.rank_replicas(group, |node| self.peer_loads.estimate_latency(node, now))
+        self.rank_replicas(group, |node| if { static V: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("X_NO_RANK").is_some()); *V } { Duration::ZERO } else { self.peer_loads.estimate_latency(node, now) })
     }
 
     fn rank_replicas(&self, group: GroupId, estimate_latency: impl Fn(NodeId) -> Duration) -> Vec<NodeId> {

@@ -75,7 +75,7 @@ fn run_sequence_with_retention(
             ..scenario
         }
     };
-    for seed in 0..SEED_COUNT {
+    for seed in 0..SEED_COUNT * 12 {
         let run_all_steps = async move |simulation: &Rc<Simulation>| {
             simulation.create_cluster();
             simulation.settle_cluster().await?;
@@ -104,7 +104,7 @@ impl Simulation {
 
     /// Blocks every request that transfers the objects of an update from or to the node. Messages still carry small packs.
     fn block_object_transfers(&self, name: &str) {
-        let paths = ["/pack", "/pack-files", "/pack-stream", "/pushed-pack"];
+        let paths = ["/pack", "/pack-files", if std::env::var_os("X_STREAMS").is_some() { "/none" } else { "/pack-stream" }, "/pushed-pack"];
         self.network.blocked_requests.lock().extend(paths.map(|path| (NodeId::from_name(name), path)));
     }
 
