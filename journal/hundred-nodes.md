@@ -63,7 +63,7 @@ Each cell lists the passes in its row. Frames and cores are per node, from the f
 
 The ratios of the routed clients interpolate between 500 and 1,000 reads per node: 628 against 932 in pass 2, and 587 against 734 in pass 3. Two passes of 7 s leave each uncertain by more than ten points.
 
-- **With cells and routed clients, no cost per request grows with the cluster.** CPU time, frames, packets (8,470 and 8,340 a second at 1,000 reads in pass 2) and log syncs (201 and 205) are equal within 7%. The gain of cells alone was not measured.
+- **With cells and routed clients, no cost per request grows with the cluster.** At 1,000 reads in pass 2, CPU time, frames, packets (8,470 and 8,340 a second) and log syncs (201 and 205) are equal within 4%. The gain of cells alone was not measured.
 - **The write cycle still follows the size of the cluster.** Its limit is 0.2 ms for each of the 99 peers, although a node of a cell exchanges votes with 19. On these machines it was 5 to 11 ms instead of 1,
   and saved no packets. It probably explains the 3 to 13 ms that the median has more. A limit from the 19 peers would be 3.8 ms. That was not tried, because unrouted clients still spread a node's frames over its whole site, and the result needs another run.
 - **Cells do not help clients that call any node.** 95% of their requests are proxied instead of 50%, and wait for two more write cycles. The node also sends 1.5 to 1.9 times the frames of a node of 10, of which proxying explains little.
@@ -89,7 +89,7 @@ One run of 168 s, with 100,000 routed reads and 5,000 pushes a second, and the m
 | event | duration | data | east: read p99, misses | west: read p99, misses | monorepo in the east: whole push p99, misses |
 | --- | --- | --- | --- | --- | --- |
 | None | | | 367, 0 | 237, 0 | 367, 0 |
-| An eastern machine with a seat of the monorepo is destroyed, and `replace` is called 8 s later | 90% of its 204 seats were refilled 27 s after the call. | See below | 968, 161 | 346, 0 | 438, 27 |
+| An eastern machine with a seat of the monorepo is destroyed, and `replace` is called 8 s later | 90% of its 204 seats were refilled 26 s after the call. | See below | 968, 161 | 346, 0 | 438, 27 |
 | The west is cut off for 20 s | | | 503, 59 | All refused | miss, 2,340 |
 | The west is connected again | No miss in the west from the first interval after it, 3.5 s later | The west fetched about 155 MB | 503, 45 | 438, 0 after that | 545, 66 |
 | The west shuts down with tickets | | | 332, 115 | All refused | 123, 0 |

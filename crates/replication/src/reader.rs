@@ -17,6 +17,8 @@ use crate::{Host, MAX_SMALL_WEIGHT, Replica, Sequence, Settings, Timestamp, Tran
 const MAX_BARRIER_COUNT: usize = 128;
 /// After a barrier for this many selectors, the next one waits longest, which leaves more CPU to the reads.
 const MIN_BUSY_SELECTOR_COUNT: usize = 24;
+/// The interval between the retries of a barrier grows up to this multiple of `lag_timeout`.
+const MAX_BACKOFF_FACTOR: u32 = 8;
 
 /// The registers that a read covers.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,6 +75,9 @@ struct Barrier<T> {
     id: Sequence,
     reads: Vec<Read<T>>,
     asked_seats: SeatSet,
+    sent_at: Timestamp,
+    /// No peer is asked again before this time.
+    backoff_ends_at: Timestamp,
     /// The sequence of each seat that has replied to this barrier or a later one, and of the own seat.
     sequences: [Option<Sequence>; SEAT_COUNT],
 }
@@ -252,17 +257,26 @@ impl<H: Host> Replica<H> {
         }
     }
 
-    /// Asks the peers that the oldest barrier has not gone to, or else all peers again.
+    /// Asks the peers that the oldest barrier has not gone to, or else all peers again. A late reply usually means an
+    /// overloaded peer, so each retry waits as long as the barrier has already waited.
     fn retry_barrier(&mut self) {
         let Some(oldest) = self.reads.barriers.front() else { return };
+        let (now, min_delay) = (self.now, self.settings.lag_timeout);
+        if now < oldest.backoff_ends_at && !crate::is_old() {
+            // The timeouts of the reads are checked during the backoff too.
+            self.reads.retry_at = Some(oldest.backoff_ends_at.min(now + min_delay));
+            return;
+        }
         let unasked: SeatSet =
             self.iterate_peer_seats().filter(|seat| !oldest.asked_seats.contains_seat(*seat)).collect();
         let all_seats: SeatSet = self.iterate_peer_seats().collect();
-        self.reads.barriers.iter_mut().for_each(|barrier| barrier.asked_seats = all_seats);
-        self.send_barrier(
-            if unasked.count_seats() > 0 { unasked } else { all_seats },
-            self.settings.lag_timeout,
-        );
+        for barrier in &mut self.reads.barriers {
+            barrier.asked_seats = all_seats;
+            barrier.backoff_ends_at =
+                now + (now - barrier.sent_at).clamp(min_delay, MAX_BACKOFF_FACTOR * min_delay);
+        }
+        crate::count_kind(if unasked.count_seats() > 0 { "r_hedge" } else { "r_retry" }, if unasked.count_seats() > 0 { unasked.count_seats() as usize } else { 4 }, now);
+        self.send_barrier(if unasked.count_seats() > 0 { unasked } else { all_seats }, min_delay);
     }
 
     /// Sends a barrier for the unsent reads.
@@ -283,7 +297,9 @@ impl<H: Host> Replica<H> {
         let mut sequences = [None; SEAT_COUNT];
         sequences[own_seat] = Some(self.latest_sequence);
         let reads = std::mem::take(&mut self.reads.unsent);
-        self.reads.barriers.push_back(Barrier { id, reads, asked_seats, sequences });
+        let (sent_at, backoff_ends_at) = (self.now, self.now);
+        crate::count_kind("r_first", asked_seats.count_seats() as usize, sent_at);
+        self.reads.barriers.push_back(Barrier { id, reads, asked_seats, sent_at, backoff_ends_at, sequences });
     }
 
     /// Sends a barrier to `seats`, and returns its id. A retry follows after `retry_delay` plus two round trips.
