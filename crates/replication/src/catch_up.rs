@@ -115,7 +115,6 @@ impl<H: Host> Replica<H> {
             if let Some(seat) =
                 replica.iterate_peer_seats().find(|seat| replica.group.seats[*seat].node == peer)
             {
-                crate::count_kind("r_entropy", 1, replica.now);
                 let id = replica.host.allocate_sequence();
                 replica.send_barrier_request(seat, id);
             }
@@ -238,7 +237,6 @@ impl<H: Host> Replica<H> {
     pub(crate) fn request_changes(&mut self) {
         if self.now >= self.catch_up.next_request_at {
             self.catch_up.next_request_at = self.now + self.add_round_trips(self.settings.catch_up_delay, 1);
-            crate::count_kind("r_changes", 4, self.now);
             let id = self.host.allocate_sequence();
             for seat in self.iterate_peer_seats() {
                 self.send_barrier_request(seat, id);
@@ -300,7 +298,6 @@ impl<H: Host> Replica<H> {
             peer.has_complete_report = false;
             let interval = self.settings.lag_timeout * 2;
             if peer.complete_request_at.is_none_or(|at| self.now >= at + interval) {
-                crate::count_kind("r_gap", 1, self.now);
                 let id = self.host.allocate_sequence();
                 self.send_barrier_request(seat, id);
             }

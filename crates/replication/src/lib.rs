@@ -57,18 +57,3 @@ pub use settings::Settings;
 pub use size_limit::{compute_max_data_size, estimate_size};
 pub use transaction::{Transaction, TransactionId, Write};
 pub use weight::MAX_SMALL_WEIGHT;
-
-pub(crate) fn is_old() -> bool {
-    static OLD: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::path::Path::new("/tmp/returns/old").exists());
-    *OLD
-}
-pub(crate) fn count_kind(kind: &'static str, count: usize, _now: Timestamp) {
-    static COUNTS: std::sync::Mutex<(u64, std::collections::BTreeMap<&'static str, usize>)> = std::sync::Mutex::new((0, std::collections::BTreeMap::new()));
-    let second = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
-    let mut counts = COUNTS.lock().unwrap();
-    if counts.0 != second {
-        eprintln!("KINDS {} {:?}", counts.0, counts.1);
-        *counts = (second, Default::default());
-    }
-    *counts.1.entry(kind).or_default() += count;
-}

@@ -262,7 +262,7 @@ impl<H: Host> Replica<H> {
     fn retry_barrier(&mut self) {
         let Some(oldest) = self.reads.barriers.front() else { return };
         let (now, min_delay) = (self.now, self.settings.lag_timeout);
-        if now < oldest.backoff_ends_at && !crate::is_old() {
+        if now < oldest.backoff_ends_at {
             // The timeouts of the reads are checked during the backoff too.
             self.reads.retry_at = Some(oldest.backoff_ends_at.min(now + min_delay));
             return;
@@ -275,7 +275,6 @@ impl<H: Host> Replica<H> {
             barrier.backoff_ends_at =
                 now + (now - barrier.sent_at).clamp(min_delay, MAX_BACKOFF_FACTOR * min_delay);
         }
-        crate::count_kind(if unasked.count_seats() > 0 { "r_hedge" } else { "r_retry" }, if unasked.count_seats() > 0 { unasked.count_seats() as usize } else { 4 }, now);
         self.send_barrier(if unasked.count_seats() > 0 { unasked } else { all_seats }, min_delay);
     }
 
@@ -298,8 +297,14 @@ impl<H: Host> Replica<H> {
         sequences[own_seat] = Some(self.latest_sequence);
         let reads = std::mem::take(&mut self.reads.unsent);
         let (sent_at, backoff_ends_at) = (self.now, self.now);
-        crate::count_kind("r_first", asked_seats.count_seats() as usize, sent_at);
-        self.reads.barriers.push_back(Barrier { id, reads, asked_seats, sent_at, backoff_ends_at, sequences });
+        self.reads.barriers.push_back(Barrier {
+            id,
+            reads,
+            asked_seats,
+            sent_at,
+            backoff_ends_at,
+            sequences,
+        });
     }
 
     /// Sends a barrier to `seats`, and returns its id. A retry follows after `retry_delay` plus two round trips.

@@ -81,7 +81,6 @@ impl<H: Host> Replica<H> {
     /// Loads a replica. After [`Self::prepare_unload`], `stored` must include every record that was appended.
     pub fn new(mut host: H, settings: Arc<Settings>, stored: StoredState) -> Self {
         let now = host.get_time();
-        crate::count_kind("r_load", 1, now);
         let mut pending = PendingTable::new(host.get_ballot_clock().get_proposer());
         for vote in &stored.votes {
             pending.set_vote(vote, host.allocate_sequence(), now);
@@ -277,7 +276,7 @@ impl<H: Host> Replica<H> {
             }
             Message::Barrier(request) => self.handle_barrier(seat, request),
             Message::BarrierReply(reply) => self.handle_barrier_reply(seat, reply),
-            Message::Loading => { crate::count_kind("loading", 1, self.now); self.reads.delayed_at = self.reads.delayed_at.max(self.now) }
+            Message::Loading => self.reads.delayed_at = self.reads.delayed_at.max(self.now),
             Message::Release { proposer, names } => {
                 names.iter().for_each(|name| self.promises.end_protection(name, proposer));
             }
@@ -352,7 +351,6 @@ impl<H: Host> Replica<H> {
         if peers.len() < nodes.len() {
             self.local_messages.push_back(message.clone());
         }
-        crate::count_kind(match &message { Message::Barrier(_) => "barrier", Message::BarrierReply(_) => "reply", Message::Prepare{..} => "prepare", Message::Promise(_) => "promise", Message::Accept{..}|Message::Unconfirmed(_)|Message::Delegate{..} => "accept", Message::Accepted{..} => "accepted", Message::Commit{..} => "commit", Message::Refusal{..} => "refusal", _ => "other" }, peers.len(), self.now);
         self.host.send_message(&peers, self.group.epoch, message, attachment);
     }
 

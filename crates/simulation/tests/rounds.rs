@@ -622,3 +622,31 @@ fn answers_reads_without_the_commit_of_a_paused_coordinator() {
     simulation.resume_node(0);
     measure_operation(simulation, push, COMMITTED);
 }
+
+/// B400: each retry adds to the queue of the peer whose reply is late.
+#[test]
+fn backs_off_the_retries_of_a_barrier_without_delaying_its_timeout() {
+    let simulation = &mut start_cluster(0, 0);
+    let (sender, receiver) = std::sync::mpsc::channel();
+    simulation.set_message_filter(move |envelope| {
+        if matches!(envelope.message, Message::Barrier(_)) && envelope.sender == 0 {
+            sender.send(envelope.receiver).unwrap();
+        }
+        Delivery::Drop
+    });
+    let start_read = |simulation: &mut Simulation| {
+        simulation.start_read(0, Selector::Name(RefName::from_trusted("refs/a/c")), true)
+    };
+    let read = start_read(simulation);
+    let latency = measure_operation(simulation, read, Some(Outcome::Read(Err(ReadError::NoQuorum))));
+    let Settings { request_timeout, lag_timeout, .. } = Settings::default();
+    assert!(latency <= request_timeout + 2 * lag_timeout, "latency={latency:?}");
+    let barrier_count = receiver.try_iter().filter(|node| *node == 1).count();
+    assert!(barrier_count <= 9, "barrier_count={barrier_count}");
+
+    // Every earlier barrier is lost, so only a retry can complete this read.
+    let read = start_read(simulation);
+    simulation.advance_time(Duration::from_secs(1)).unwrap();
+    simulation.set_message_filter(|_| Delivery::Deliver);
+    measure_operation(simulation, read, Some(Outcome::Read(Ok(()))));
+}
