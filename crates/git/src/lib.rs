@@ -23,6 +23,7 @@ mod memory_source;
 pub mod merge;
 pub mod object;
 pub mod pack;
+mod pack_chain;
 mod pack_overlay;
 pub mod packed;
 pub mod pkt_line;
@@ -50,14 +51,15 @@ pub use entry::{
 };
 pub use error::{Error, Result, SyntaxError};
 pub use generate::{
-    Filter, HistoryNode, PackOptions, SnapshotOptions, SpooledEntries, SpooledPeerPack, charge_peer_pack,
-    list_history, read_peer_pack, write_pack, write_peer_pack, write_scanned_peer_pack,
+    Filter, HistoryNode, PackOptions, SNAPSHOT_FILE_PREFIX, SnapshotOptions, SpooledEntries, SpooledPeerPack,
+    charge_peer_pack, list_history, read_peer_pack, write_pack, write_peer_pack, write_scanned_peer_pack,
 };
 pub use ingest::{CheckLevel, IncompletePack, Limits, index_pack, try_index_pack};
 pub use memory::{MemoryBudget, Reservation, ShortagePolicy, compute_max_deltified_size};
 pub use memory_source::MemorySource;
 pub use object::{Object, hash_object};
 pub use pack::PackWriter;
+pub use pack_chain::{PackChain, PackChainBuilder};
 pub use pack_overlay::IndexedPackOverlay;
 pub use reachability::{MarkSet, ReachableSet};
 pub use reader::{MAX_BUFFERED_OBJECT_SIZE, ObjectReader};

@@ -67,7 +67,10 @@ impl Engine {
         if is_new {
             directory.begin_creation(seed)?;
         }
-        directory.prepare_subdirectories()?;
+        // A new storage has no record of the erasures that snapshots may have missed, and the replay needs the reserve.
+        let keeps_snapshots =
+            !is_new && SpaceMonitor::new(&options).measure_now().has_room(0, SpaceUse::TemporaryFile);
+        directory.prepare_subdirectories(keeps_snapshots)?;
         let space = SpaceMonitor::new(&options);
         let initial_space = space.measure_before_write(0);
         let options = initial_space.limit_log(options);

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
@@ -146,6 +146,30 @@ impl DataFiles {
         spool_file.rename_file(&self.get_path(file))?;
         self.sync_directory()?;
         Ok(file)
+    }
+
+    /// Returns a new number for the immutable `file`. The caller syncs the directory before a record names it.
+    pub fn link_file(&self, file: u64) -> io::Result<u64> {
+        let link = self.allocate_file();
+        fs::hard_link(self.get_path(file), self.get_path(link)).map(|()| link)
+    }
+
+    /// Returns the inode number of `file` if that has several links.
+    pub fn find_shared_inode(&self, file: u64) -> Option<u64> {
+        fs::metadata(self.get_path(file))
+            .ok()
+            .filter(|metadata| metadata.nlink() > 1)
+            .map(|metadata| metadata.ino())
+    }
+
+    /// Replaces the immutable `file` by a copy, which has no other link. The caller keeps `file` from being deleted.
+    pub fn replace_inode(&self, file: u64, spool_directory: &Path) -> io::Result<()> {
+        let copy = TemporaryFile::create_file(spool_directory)?;
+        io::copy(&mut File::open(self.get_path(file))?, &mut copy.as_file())?;
+        copy.as_file().sync_all()?;
+        copy.rename_file(&self.get_path(file))?;
+        self.descriptors.remove(&file);
+        Ok(())
     }
 
     pub fn open_file(&self, file: u64) -> io::Result<Arc<File>> {

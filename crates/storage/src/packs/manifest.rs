@@ -7,6 +7,9 @@ use refquorum_git::packed::{PackRanges, PackSize, SampleSpacing, SampledCommit};
 use refquorum_types::{ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 
+/// The hash seed, the tip, the length and the checksum of a segment.
+pub type SegmentKey = (u64, ObjectId, u64, u32);
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
     /// An otherwise unused file number, so that no two manifests of a storage share it.
@@ -41,6 +44,9 @@ pub struct PackRecord {
     pub tip: Option<ObjectId>,
     /// Empty unless the pack is a segment.
     pub commit_sample: Vec<SampledCommit>,
+    /// Set for a segment that a fork has from its source. It is not merged, because that would copy it for each fork.
+    #[serde(with = "refquorum_types::added_field")]
+    pub is_linked: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,6 +72,11 @@ pub struct BlockTable {
 }
 
 impl PackRecord {
+    /// Identifies the files of a segment on any node. Two chains with equal keys have equal tips, and so equal objects.
+    pub fn build_segment_key(&self, hash_seed: u64) -> Option<SegmentKey> {
+        Some((hash_seed, self.tip?, self.data.length, self.layout.checksums_crc32))
+    }
+
     pub fn get_size(&self) -> PackSize {
         PackSize { object_count: self.ranges.count_objects(), byte_count: self.data.length }
     }
@@ -112,10 +123,12 @@ impl Manifest {
 
     /// Returns adjacent packs of one kind that fit into `max_size`, and of which the first is at most half.
     pub fn select_merge(&self, max_size: PackSize) -> Option<Range<usize>> {
-        self.packs.iter().enumerate().find_map(|(start, first)| {
+        self.packs.iter().enumerate().filter(|(_, first)| !first.is_linked).find_map(|(start, first)| {
             let (mut end, mut total_size) = (start + 1, first.get_size());
-            while let Some(next) =
-                self.packs.get(end).filter(|next| next.tip.is_some() == first.tip.is_some())
+            while let Some(next) = self
+                .packs
+                .get(end)
+                .filter(|next| next.tip.is_some() == first.tip.is_some() && !next.is_linked)
                 && let size = [total_size, next.get_size()].into_iter().sum::<PackSize>()
                 && size.get_fraction(max_size) <= 1.0
             {
