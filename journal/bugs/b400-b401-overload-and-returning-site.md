@@ -12,7 +12,7 @@ Ten processes in sites of 4, 4 and 2, loaded by `bench fleet`. Commits 94bc9c13 
 
 ## B400
 
-**Cause.** A barrier without a majority went to all four peers again every 40 ms and two round trips, and each copy was answered. A read that waited 1.5 s thus cost over 30 barriers per peer.
+**Cause.** A barrier without a majority went to all four peers again every 40 ms and two round trips, and each copy was answered. A read that waited 1.5 s thus cost 17 barriers per peer in the simulation, where an overdue peer counts as far.
 The reads of a fleet rarely share a barrier, so the retries grew with the queue that caused them. On the starved machine, at 12,000 reads a second, the worst 2 s had 60,138 retries a second beside 16,566 first barriers.
 The suspected hedge after 5 ms was only 2,500 of them. Prepares rose too, from 1,612 to 4,296 a second, but already have a backoff.
 
