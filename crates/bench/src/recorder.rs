@@ -114,6 +114,14 @@ impl Latencies {
         self.completion_count += other.completion_count;
     }
 
+    /// Returns the upper bound in microseconds and the count of each bucket that has answers.
+    pub fn list_buckets(&self) -> Vec<(u64, u64)> {
+        self.answers
+            .iter_recorded()
+            .map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value()))
+            .collect()
+    }
+
     pub fn get_request_count(&self) -> u64 {
         self.answers.len() + self.get_miss_count()
     }

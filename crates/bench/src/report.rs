@@ -45,6 +45,8 @@ struct Row {
     refused_count: u64,
     failed_count: u64,
     wrong_count: u64,
+    /// Lets the reports of several generators be merged.
+    buckets: Vec<(u64, u64)>,
     #[serde(flatten)]
     latency: Percentiles,
 }
@@ -196,6 +198,7 @@ fn build_phase(run: &Run, recorder: &Recorder, phases: &[Phase], first: &Phase) 
         refused_count: latencies.refused_count,
         failed_count: latencies.failed_count,
         wrong_count: latencies.wrong_count,
+        buckets: latencies.list_buckets(),
         latency: Percentiles::from_latencies(&latencies),
     };
     let build_server =

@@ -71,8 +71,52 @@ pub struct FleetOptions {
     /// Reads per second
     #[arg(long, default_value = "20000", value_parser = parse_rate, value_name = "RATE")]
     read_rate: f64,
+    /// The response of `GET /api/v1/cluster/routes`, for the steps that call a replica directly
+    #[arg(long, value_name = "FILE")]
+    routes: Option<std::path::PathBuf>,
+    /// Replace the cold reads and the traffic phase by these phases, each with one push per 20 reads
+    #[arg(long, value_delimiter = ',', value_name = "READ_RATE:SECONDS:any|routed")]
+    steps: Vec<Step>,
     #[command(flatten)]
     timing: TimingOptions,
+}
+
+/// The time before each step in which the backlog of the previous one drains.
+const STEP_PAUSE: Duration = Duration::from_secs(1);
+/// The unmeasured time of each step, in which its connections open.
+const STEP_WARM_UP: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug)]
+struct Step {
+    read_rate: f64,
+    duration: Duration,
+    is_routed: bool,
+}
+
+impl std::str::FromStr for Step {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let [rate, seconds, mode @ ("any" | "routed")] = text.split(':').collect::<Vec<_>>()[..] else {
+            anyhow::bail!("expected READ_RATE:SECONDS:any or READ_RATE:SECONDS:routed");
+        };
+        Ok(Self {
+            read_rate: parse_rate(rate)?,
+            duration: Duration::from_secs(seconds.parse()?),
+            is_routed: mode == "routed",
+        })
+    }
+}
+
+/// Returns the indexes of the endpoints that have a seat in each group.
+fn read_routes(run: &Run, path: &std::path::Path) -> Result<Vec<Vec<usize>>> {
+    #[derive(serde::Deserialize)]
+    struct RoutingTable {
+        groups: Vec<Vec<String>>,
+    }
+    let table: RoutingTable = serde_json::from_slice(&std::fs::read(path)?)?;
+    let find_endpoint = |name: &String| run.target.endpoints.iter().position(|node| node.name == *name);
+    Ok(table.groups.iter().map(|names| names.iter().filter_map(find_endpoint).collect()).collect())
 }
 
 struct Fleet<'a> {
@@ -84,6 +128,8 @@ struct Fleet<'a> {
     /// The branch that this run pushes to, in each repository that it has used.
     work_refs: Vec<OnceLock<Box<TrackedRef>>>,
     work_ref_name: String,
+    routes: Vec<Vec<usize>>,
+    is_routed: AtomicBool,
 }
 
 pub fn run_scenario(run: &Run, options: &FleetOptions) -> Result<()> {
@@ -97,6 +143,8 @@ pub fn run_scenario(run: &Run, options: &FleetOptions) -> Result<()> {
         main_oids: (0..count).map(|_| OnceLock::new()).collect(),
         work_refs: (0..count).map(|_| OnceLock::new()).collect(),
         work_ref_name: format!("refs/heads/run-{:x}", rand::random::<u64>()),
+        routes: options.routes.as_deref().map(|path| read_routes(run, path)).transpose()?.unwrap_or_default(),
+        is_routed: options.routes.is_some().into(),
     };
     // A run with --skip-creation must not repeat the commits of the earlier run.
     run.next_stream_index
@@ -127,7 +175,7 @@ pub fn run_scenario(run: &Run, options: &FleetOptions) -> Result<()> {
 
     run.begin_phase(PhaseKind::Baseline, "cold reads");
     // The oldest repositories have had no request since their creation.
-    let cold_count = MAX_COLD_SAMPLE_COUNT.min(count.div_ceil(10));
+    let cold_count = if options.steps.is_empty() { MAX_COLD_SAMPLE_COUNT.min(count.div_ceil(10)) } else { 0 };
     let cold_group = WorkerGroup::from_concurrency(run, "cold", COLD_READ_CONCURRENCY);
     cold_group.run_closed_loop(run, cold_count, COLD_READ_CONCURRENCY, async |worker, index| {
         let node_index = worker.draw_index(worker.pools.len());
@@ -140,21 +188,38 @@ pub fn run_scenario(run: &Run, options: &FleetOptions) -> Result<()> {
 
     run.begin_phase(PhaseKind::Unmeasured, "before the traffic");
     options.timing.wait_for_start(run)?;
-    let jobs: Vec<BackgroundJob<'_>> = vec![
-        Box::new(|stop| {
-            fleet.send_traffic(options.read_rate, 15_000.0, stop, async |worker, time| {
-                fleet.send_read(worker, time).await
-            })
-        }),
-        Box::new(|stop| {
-            fleet.send_traffic(options.push_rate, 1000.0, stop, async |worker, time| {
-                fleet.send_push(worker, time).await
-            })
-        }),
-    ];
-    run_with_background(jobs, || {
-        options.timing.wait_in_phases(run, "traffic", options.duration).map(|()| run.begin_final_checks())
-    })?;
+    let create_jobs = |read_rate: f64, push_rate: f64| -> Vec<BackgroundJob<'_>> {
+        let fleet = &fleet;
+        vec![
+            Box::new(move |stop| {
+                fleet.send_traffic(read_rate, 6_000.0, stop, async |worker, time| {
+                    fleet.send_read(worker, time).await
+                })
+            }),
+            Box::new(move |stop| {
+                fleet.send_traffic(push_rate, 1000.0, stop, async |worker, time| {
+                    fleet.send_push(worker, time).await
+                })
+            }),
+        ]
+    };
+    if options.steps.is_empty() {
+        run_with_background(create_jobs(options.read_rate, options.push_rate), || {
+            options.timing.wait_in_phases(run, "traffic", options.duration).map(|()| run.begin_final_checks())
+        })?;
+    }
+    let mut step_start = Instant::now();
+    for (index, step) in options.steps.iter().enumerate() {
+        run.wait_until(step_start)?;
+        fleet.is_routed.store(step.is_routed, Ordering::Relaxed);
+        run_with_background(create_jobs(step.read_rate, step.read_rate / 20.0), || {
+            run.wait_until(step_start + STEP_WARM_UP)?;
+            let result = options.timing.wait_in_phases(run, &format!("step {index}"), step.duration);
+            run.begin_final_checks();
+            result
+        })?;
+        step_start += STEP_WARM_UP + step.duration + STEP_PAUSE;
+    }
     group.run_closed_loop(run, count, options.concurrency, async |worker, index| {
         if let Some(tracked) =
             fleet.work_refs[index].get().filter(|tracked| tracked.get_history().get_current().is_some())
@@ -174,6 +239,18 @@ fn draw_commit_count(random: &mut SmallRng) -> usize {
 impl Fleet<'_> {
     fn get_repository(&self, index: usize) -> Repository {
         Repository::from_name(format!("fleet-{}-{}/repository-{index}", self.run.seed, index % OWNER_COUNT))
+    }
+
+    /// Directs `attempt` to a replica of the repository at `index`, if the step is routed and an endpoint is one.
+    fn route_attempt(&self, worker: &Worker<'_>, mut attempt: Attempt, index: usize) -> Attempt {
+        if self.is_routed.load(Ordering::Relaxed) && !self.routes.is_empty() {
+            let hash = xxhash_rust::xxh3::xxh3_64(self.get_repository(index).name.as_bytes());
+            let replicas = &self.routes[(hash % self.routes.len() as u64) as usize];
+            if !replicas.is_empty() {
+                attempt.node_index = replicas[worker.draw_index(replicas.len())];
+            }
+        }
+        attempt
     }
 
     /// Returns the last of `commit_count` new commits, and their pack. Each tree has one new file.
@@ -233,7 +310,7 @@ impl Fleet<'_> {
     async fn create_repository(&self, worker: &Worker<'_>, index: usize) -> Result<bool> {
         let (repository, (oid, pack)) = (self.get_repository(index), self.build_main(index));
         self.main_oids[index].get_or_init(|| oid);
-        let attempt = worker.begin_attempt_now();
+        let attempt = self.route_attempt(worker, worker.begin_attempt_now(), index);
         let remote = worker.get_remote(attempt.node_index, &repository);
         retry_step(async || remote.create_repository().await).await?;
         remote.apply_updates(&[RefUpdate { name: MAIN_REF, old: None, new: Some(oid) }], &pack).await?;
@@ -293,6 +370,7 @@ impl Fleet<'_> {
 
     async fn send_read(&self, worker: &Worker<'_>, scheduled_at: Instant) {
         let (attempt, index) = (worker.begin_attempt(scheduled_at), self.draw_repository_index(worker));
+        let attempt = self.route_attempt(worker, attempt, index);
         if worker.draw_index(100) >= CLONE_PERCENT {
             let operation = [Operation::RefLookup, Operation::NoOpFetch][worker.draw_index(2)];
             let work_ref = self.work_refs[index].get().filter(|_| worker.draw_index(2) == 0);
@@ -330,6 +408,7 @@ impl Fleet<'_> {
 
         let (attempt, ticket) =
             (worker.begin_attempt(scheduled_at), tracked.get_history().begin_update(old, Some(oid)));
+        let attempt = self.route_attempt(worker, attempt, index);
         let remote = worker.get_remote(attempt.node_index, &repository);
         let (outcome, protocol_result) =
             resolve_outcome(limit_duration(self.run.timeout, remote.post_push(&body, 1)).await);
