@@ -1,4 +1,4 @@
-//! Upgrades from cluster version 6. The ignored tests need release 0.6.0 in `REFQUORUM_TEST_RELEASED_BINARY`.
+//! Upgrades from an earlier cluster version. The ignored tests need release 0.6.0 or 0.7.0 in `REFQUORUM_TEST_RELEASED_BINARY`.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -13,9 +13,17 @@ use tempfile::TempDir;
 
 use crate::harness::*;
 
+pub const NEWEST_VERSION: u8 = 8;
+
 fn get_released_binary() -> String {
     let path = std::env::var("REFQUORUM_TEST_RELEASED_BINARY").expect("REFQUORUM_TEST_RELEASED_BINARY");
     std::path::absolute(path).unwrap().to_str().unwrap().into()
+}
+
+/// Returns the newest cluster version of the released binary, which is its minor version.
+fn get_released_version() -> u8 {
+    let output = expect_success(Command::new(get_released_binary()).arg("--version"));
+    output.split('.').nth(1).unwrap().parse().unwrap()
 }
 
 pub fn start_released_cluster(arguments: &[&str]) -> TestCluster {
@@ -223,10 +231,10 @@ impl Drop for CheckRun<'_> {
 #[test]
 fn creates_a_cluster_with_the_newest_version() {
     let cluster = TestCluster::get_shared();
-    assert_version(&cluster, &NODES, 7);
+    assert_version(&cluster, &NODES, NEWEST_VERSION);
     assert_eq!(cluster.read_node_status(EAST_1, EAST_1)["version"], env!("CARGO_PKG_VERSION"));
-    assert_eq!(cluster.run_admin("cluster upgrade"), "cluster version 7 is active");
-    assert_contains(&cluster.run_admin("cluster status"), "cluster version 7,");
+    assert_eq!(cluster.run_admin("cluster upgrade"), format!("cluster version {NEWEST_VERSION} is active"));
+    assert_contains(&cluster.run_admin("cluster status"), &format!("cluster version {NEWEST_VERSION},"));
     let token = &cluster.create_remote().issue_token(&[], 3600).token.clone();
     cluster.call_api_with_token(token, EAST_1, "POST", "cluster/upgrade", &Value::Null).expect_status(403);
     for (binary, expected) in [(EXECUTABLE, "east-1 is running"), ("absent", "No such file")] {
@@ -245,7 +253,8 @@ fn upgrades_node_by_node_without_a_failed_request() {
     let message = expect_refused_upgrade(&cluster, EAST_1);
     assert_contains(&message, "dead: east-2 runs an older release, west-2 runs an older release\"");
     let versions = [FAR_1, WEST_2].map(|name| cluster.read_node_status(EAST_1, name)["version"].take());
-    assert_eq!(json!(versions), json!([env!("CARGO_PKG_VERSION"), null]));
+    let released_name = (get_released_version() > 6).then(|| format!("0.{}.0", get_released_version()));
+    assert_eq!(json!(versions), json!([env!("CARGO_PKG_VERSION"), released_name]));
     // Each release changes a map that the other has written.
     for node_name in [EAST_1, EAST_2, EAST_1] {
         cluster.call_api(node_name, "POST", "cluster/nodes/far-1/activate", &Value::Null).expect_status(200);
@@ -253,18 +262,21 @@ fn upgrades_node_by_node_without_a_failed_request() {
     for node_name in [EAST_2, WEST_2] {
         run.replace_binary(node_name, "TERM", EXECUTABLE);
     }
-    assert_version(&cluster, &NODES, 6);
+    assert_version(&cluster, &NODES, get_released_version());
     run.replace_binary(EAST_1, "TERM", &get_released_binary());
     assert_contains(&expect_refused_upgrade(&cluster, FAR_1), "east-1 runs an older release");
-    assert_contains(&cluster.run_admin("cluster status"), "cluster version 6,");
+    assert_contains(
+        &cluster.run_admin("cluster status"),
+        &format!("cluster version {},", get_released_version()),
+    );
     run.replace_binary(EAST_1, "TERM", EXECUTABLE);
     cluster.run_admin("cluster upgrade");
-    assert_version(&cluster, &NODES, 7);
+    assert_version(&cluster, &NODES, NEWEST_VERSION);
 
     run.stop_node(WEST_1, "TERM");
     let mut command = Command::new(get_released_binary());
     let output = expect_failure(command.args(["node", "--config"]).arg(cluster.get_config_file(WEST_1)));
-    assert_contains(&output, "has format version 7");
+    assert_contains(&output, &format!("has format version {NEWEST_VERSION}"));
     run.start_node(WEST_1, EXECUTABLE);
     run.assert_success();
 }
@@ -280,18 +292,18 @@ fn upgrades_killed_nodes_beside_a_dead_one() {
     assert_contains(&expect_refused_upgrade(&cluster, EAST_1), "dead: west-2 is unreachable\"");
     cluster.run_admin("cluster replace west-2 --no-wait");
     cluster.run_admin("cluster upgrade");
-    assert_version(&cluster, &running_names, 7);
+    assert_version(&cluster, &running_names, NEWEST_VERSION);
 
     cluster.start_node(WEST_2).unwrap();
-    wait_until("the peers refuse protocol 6", || {
+    wait_until("the peers refuse the earlier protocol", || {
         cluster.read_log(WEST_2).contains("speaks none of this node's")
     });
     wait_until("the node listens", || cluster.send_request(WEST_2, "GET", "/healthz", &[], &[]).is_ok());
     remote.send_get(WEST_2, "/refs").expect_status(503);
     cluster.kill_nodes(&[WEST_2]);
-    assert_eq!(read_format_version(&cluster, WEST_2), 6);
+    assert_eq!(read_format_version(&cluster, WEST_2), get_released_version());
     run.start_node(WEST_2, EXECUTABLE);
-    assert_version(&cluster, &NODES, 7);
+    assert_version(&cluster, &NODES, NEWEST_VERSION);
     run.assert_success();
 }
 
@@ -303,7 +315,7 @@ fn spawn_upgrade(cluster: &TestCluster) -> Child {
     command.env("REFQUORUM_TOKEN", &cluster.description.admin_token).stdout(Stdio::null()).spawn().unwrap()
 }
 
-/// Returns a cluster of version 6 whose nodes all run this release.
+/// Returns a cluster of the released version whose nodes all run this release.
 fn start_upgradable_cluster(arguments: &[&str]) -> TestCluster {
     let cluster = start_released_cluster(arguments);
     cluster.kill_nodes(&NODES);
@@ -330,8 +342,10 @@ fn completes_an_upgrade_whose_node_is_killed_after_any_step() {
         run.stop_node(EAST_1, "KILL");
         run.wait_for_writes();
         run.start_node(EAST_1, EXECUTABLE);
-        wait_until("version 7 is active", || read_cluster_version(&cluster, EAST_1) == 7);
-        assert_version(&cluster, &NODES, 7);
+        wait_until("the newest version is active", || {
+            read_cluster_version(&cluster, EAST_1) == NEWEST_VERSION
+        });
+        assert_version(&cluster, &NODES, NEWEST_VERSION);
         run.assert_success();
     }
 }
@@ -361,17 +375,17 @@ fn raises_the_format_of_disconnected_restored_and_erased_nodes() {
 
     cluster.kill_nodes(&NODES);
     copy_directory(image.path(), machine_directory);
-    assert_eq!(read_format_version(&cluster, WEST_1), 6);
+    assert_eq!(read_format_version(&cluster, WEST_1), get_released_version());
     cluster.erase_nodes(&[EAST_2]);
     NODES.iter().for_each(|name| cluster.reboot_node(name).unwrap());
     cluster.restart_nodes(&NODES);
-    assert_version(&cluster, &NODES, 7);
+    assert_version(&cluster, &NODES, NEWEST_VERSION);
     workload.assert_complete(WEST_1);
 }
 
 #[test]
 #[ignore = "needs REFQUORUM_TEST_RELEASED_BINARY"]
-fn creates_a_cluster_of_version_6_if_one_founder_runs_the_release() {
+fn creates_a_cluster_of_the_earlier_version_if_one_founder_runs_the_release() {
     for released_name in [EAST_1, FAR_1] {
         let cluster = TestCluster::start_private(&["--set=group_count=8"]);
         cluster.erase_nodes(&NODES);
@@ -384,16 +398,16 @@ fn creates_a_cluster_of_version_6_if_one_founder_runs_the_release() {
         }
         expect_success(create_command(&["create-cluster", "--config"]).arg(cluster.get_config_file(EAST_1)));
         cluster.restart_nodes(&NODES);
-        assert_version(&cluster, &[EAST_2, WEST_1, WEST_2], 6);
+        assert_version(&cluster, &[EAST_2, WEST_1, WEST_2], get_released_version());
         cluster.kill_nodes(&[released_name]);
         start_nodes(&cluster, &[released_name], EXECUTABLE);
         cluster.run_admin("cluster upgrade");
-        assert_version(&cluster, &NODES, 7);
+        assert_version(&cluster, &NODES, NEWEST_VERSION);
     }
 }
 
 #[test]
-#[ignore = "needs REFQUORUM_TEST_RELEASED_BINARY"]
+#[ignore = "needs release 0.6.0 in REFQUORUM_TEST_RELEASED_BINARY"]
 fn starts_the_ages_of_retained_data_at_the_upgrade() {
     const RETENTION: std::time::Duration = std::time::Duration::from_secs(20);
     let cluster = start_upgradable_cluster(&[&format!("--set=retention={RETENTION:?}")]);
@@ -415,7 +429,7 @@ fn starts_the_ages_of_retained_data_at_the_upgrade() {
 }
 
 #[test]
-#[ignore = "needs REFQUORUM_TEST_RELEASED_BINARY"]
+#[ignore = "needs release 0.6.0 in REFQUORUM_TEST_RELEASED_BINARY"]
 fn revokes_after_the_upgrade_of_a_list_above_half_of_max_refs_size() {
     let cluster = start_upgradable_cluster(&["--set=limits.max_refs_size=8MiB"]);
     let agent = cluster.create_remote().issue_token(&[], 3600);

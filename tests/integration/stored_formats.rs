@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::harness::*;
-use crate::rolling_upgrade::read_format_version;
+use crate::rolling_upgrade::{NEWEST_VERSION, read_format_version};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 
@@ -151,35 +151,35 @@ fn assert_observations(cluster: &TestCluster, fixture: &str, node_names: &[&str]
 
 #[test]
 fn opens_a_cluster_of_format_2_that_crashed_during_a_move() {
-    check_crash_fixture("format-2-crash", 1);
+    check_crash_fixture("format-2-crash", 1, 6);
 }
 
 #[test]
 fn opens_a_cluster_of_format_3_that_crashed_during_a_move() {
-    check_crash_fixture("format-3-crash", 1);
+    check_crash_fixture("format-3-crash", 1, 6);
 }
 
 #[test]
 fn opens_a_cluster_of_format_4_that_crashed_during_a_move() {
-    check_crash_fixture("format-4-crash", 1);
+    check_crash_fixture("format-4-crash", 1, 6);
 }
 
 #[test]
 fn opens_a_cluster_of_format_5_that_crashed_during_a_move() {
-    check_crash_fixture("format-5-crash", 1);
+    check_crash_fixture("format-5-crash", 1, 6);
 }
 
 #[test]
 fn opens_a_cluster_of_format_6_that_crashed_during_a_move() {
-    check_crash_fixture("format-6-crash", 0);
+    check_crash_fixture("format-6-crash", 0, 6);
 }
 
 #[test]
 fn opens_a_cluster_of_release_0_6_0_that_crashed_during_a_move() {
-    check_crash_fixture("release-0-6-0-crash", 0);
+    check_crash_fixture("release-0-6-0-crash", 0, 6);
 }
 
-fn check_crash_fixture(fixture: &str, expected_upgrade_count: usize) {
+fn check_crash_fixture(fixture: &str, expected_upgrade_count: usize, expected_version: u8) {
     let cluster = start_six_nodes(fixture);
     extract_crash_fixture(&cluster, fixture);
     cluster.restart_nodes(&CRASHED_NODES);
@@ -189,11 +189,11 @@ fn check_crash_fixture(fixture: &str, expected_upgrade_count: usize) {
             cluster.read_log(node_name).matches("upgraded the disk format").count(),
             expected_upgrade_count
         );
-        assert_eq!(read_format_version(&cluster, node_name), 6);
+        assert_eq!(read_format_version(&cluster, node_name), expected_version);
     }
-    assert_eq!(cluster.wait_until_settled(EAST_1)["cluster_version"], 6);
+    assert_eq!(cluster.wait_until_settled(EAST_1)["cluster_version"], expected_version);
     cluster.run_admin("cluster upgrade");
-    assert_eq!(CRASHED_NODES.map(|node_name| read_format_version(&cluster, node_name)), [7; 6]);
+    assert_eq!(CRASHED_NODES.map(|node_name| read_format_version(&cluster, node_name)), [NEWEST_VERSION; 6]);
     assert_observations(&cluster, fixture, &[FAR_1]);
 }
 

@@ -11,8 +11,9 @@ pub struct ClusterVersion(pub u16);
 impl ClusterVersion {
     pub const V6: Self = Self(6);
     pub const V7: Self = Self(7);
+    pub const V8: Self = Self(8);
     /// The version of a new cluster.
-    pub const NEWEST: Self = Self::V7;
+    pub const NEWEST: Self = Self::V8;
 }
 
 /// Release 0.6.0 neither stores nor sends a cluster version.

@@ -46,14 +46,13 @@ impl MembershipDriver {
         Ok(TARGET_VERSION)
     }
 
-    /// Activates a prepared version while this node votes in the system group.
+    /// Activates the prepared version, which an earlier release may have chosen, while this node votes in the system group.
     pub(super) async fn advance_upgrade(self: &Arc<Self>, _: &mut Job) -> JobResult {
-        let (context, membership) = (&self.context, &self.context.membership);
+        let membership = &self.context.membership;
         let mut view_changes = membership.view_changes.subscribe();
         let is_responsible = |_: &()| {
-            context.has_prepared_version(TARGET_VERSION)
-                && !context.has_version(TARGET_VERSION)
-                && membership.get_voting_group(SYSTEM_GROUP).is_some()
+            let versions = membership.get_versions();
+            versions.active < versions.prepared && membership.get_voting_group(SYSTEM_GROUP).is_some()
         };
         view_changes.wait_for(is_responsible).await.ok();
         self.activate_version().await?;
@@ -73,10 +72,10 @@ impl MembershipDriver {
         let view = self.context.membership.get_view();
         if self.find_missing_confirmations(&view).is_none() {
             let is_confirmed = |map: &ClusterMap| {
-                map.version == view.state.get_map_version() && map.cluster_version < TARGET_VERSION
+                map.version == view.state.get_map_version() && map.cluster_version < map.prepared_version
             };
             self.update_map(Credential::for_node(), |map| {
-                Ok(is_confirmed(map).then(|| map.activate_version(TARGET_VERSION)))
+                Ok(is_confirmed(map).then(|| map.activate_version(map.prepared_version)))
             })
             .await?;
         }

@@ -220,7 +220,7 @@ fn upgrade_keeps_the_earlier_and_the_concurrent_revocations() {
             cluster.membership.upgrade_cluster(Credential::for_node()).await
         });
         let clients = futures_util::future::join_all((1..).zip(FOUNDER_NAMES).map(revoke_repeatedly));
-        assert_eq!(futures_util::future::join(upgrade, clients).await.0.unwrap(), ClusterVersion::V7);
+        assert_eq!(futures_util::future::join(upgrade, clients).await.0.unwrap(), ClusterVersion::NEWEST);
         sleep(REACTION_TIME).await;
         simulation.erase_machines(&["far-1"]);
         simulation.start_nodes(&["far-1"]);

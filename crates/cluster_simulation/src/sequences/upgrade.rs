@@ -1,4 +1,4 @@
-//! Upgrades of a cluster that was created with version 6.
+//! Upgrades of a cluster that was created with an earlier version.
 
 use std::cell::Cell;
 
@@ -23,21 +23,26 @@ async fn upgrade_cluster(machine: &Machine) -> refquorum_cluster::Result<Cluster
         .await
 }
 
-/// Returns whether the running node has version 7 prepared and active. It checks that the disk format covers both.
+/// Returns whether the running node has the newest version prepared and active. It checks that the disk format covers both.
 async fn read_versions(machine: &Machine) -> Option<(bool, bool)> {
     let read = run_command(machine, async |cluster| {
         let context = &cluster.context;
-        let versions =
-            (context.has_prepared_version(ClusterVersion::V7), context.has_version(ClusterVersion::V7));
+        let versions = (
+            context.has_prepared_version(ClusterVersion::NEWEST),
+            context.has_version(ClusterVersion::NEWEST),
+        );
         let format = std::fs::read(context.config.data_directory.join("FORMAT"))?["refquorum".len()];
-        assert!(format == 7 || versions == (false, false), "format={format}, versions={versions:?}");
+        assert!(
+            u16::from(format) == ClusterVersion::NEWEST.0 || versions == (false, false),
+            "format={format}, versions={versions:?}"
+        );
         Ok(versions)
     });
     read.await.ok()
 }
 
 impl Simulation {
-    /// Starts an upgrade, and returns once east-1 has version 7 prepared.
+    /// Starts an upgrade, and returns once east-1 has the newest version prepared.
     async fn prepare_upgrade(&self) {
         let machine = self.get_machine("east-1").clone();
         spawn_task(CONTROL_PROCESS, async move { _ = upgrade_cluster(&machine).await });
@@ -49,8 +54,10 @@ impl Simulation {
 
     async fn wait_for_activation(&self) -> Result<(), Violation> {
         for name in FOUNDER_NAMES {
-            self.wait_for_status(name, "7 is active", |status| status.cluster_version == ClusterVersion::V7)
-                .await?;
+            self.wait_for_status(name, "the newest version is active", |status| {
+                status.cluster_version == ClusterVersion::NEWEST
+            })
+            .await?;
         }
         Ok(())
     }
@@ -58,7 +65,16 @@ impl Simulation {
 
 #[test]
 fn upgrades_during_random_faults() {
-    FOUNDING_VERSION.set(ClusterVersion::V6);
+    check_upgrades_during_random_faults(ClusterVersion::V6);
+}
+
+#[test]
+fn upgrades_from_version_7_during_random_faults() {
+    check_upgrades_during_random_faults(ClusterVersion::V7);
+}
+
+fn check_upgrades_during_random_faults(founding_version: ClusterVersion) {
+    FOUNDING_VERSION.set(founding_version);
     for seed in 0..SCHEDULE_COUNT {
         let run_steps = async |simulation: &Rc<Simulation>| {
             let operator = simulation.clone();
@@ -167,7 +183,7 @@ fn keeps_the_version_through_a_recovery_from_older_images() {
         assert_eq!(read_versions(simulation.get_machine("east-1")).await, Some((false, false)));
         simulation.start_nodes(lost_names);
         let has_rejoined = |status: &ClusterStatus| {
-            assert_eq!(status.cluster_version, ClusterVersion::V7);
+            assert_eq!(status.cluster_version, ClusterVersion::NEWEST);
             !status.lineage.is_empty()
         };
         simulation.wait_for_status(lost_names[0], "the node has adopted the recovery", has_rejoined).await?;
