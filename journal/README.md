@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision, with the options that were tried and their numbers.
-[`bugs/`](bugs) has an entry for each bug, named after its id. The [known issues](../docs/known-issues.md) say which are open.
+[`bugs/`](bugs) has an entry for each bug, named after its id. The [known issues](../README.md#known-issues) say which are open.
 
 - [The audit log shares one non-blocking queue with the other log lines](audit-log.md)
 - [The baseline](baseline.md)
