@@ -110,3 +110,19 @@ fn advertises_many_refs_for_a_push_beside_as_many_downloads_as_fit() {
         remote.send_git_request(EAST_1, "info/refs?service=git-receive-pack", &headers, &[]).unwrap();
     assert!(response.expect_status(200).text.contains(names.last().unwrap()));
 }
+
+#[test]
+fn bounds_the_error_and_charges_the_parser_for_a_large_json_body() {
+    let cluster = TestCluster::start_private(&["--set=limits.memory_budget=256MiB"]);
+    let remote = cluster.create_remote();
+    let send_lookup = |request: Value| remote.call_api(EAST_1, "POST", "/ref-lookups", &request);
+    let text = "\x7f".repeat(1 << 20);
+    for request in [json!({"names": text}), json!({"names": [text]}), json!({&text: 1})] {
+        let size = send_lookup(request).expect_status(422).text.len();
+        assert!(size < 64 << 10, "size={size}");
+    }
+    // Four times the size of each body fits into the budget, but its parsed form or its error does not.
+    for names in [json!(text.repeat(24)), json!(vec![""; 5 << 20])] {
+        assert_contains(&send_lookup(json!({"names": names})).expect_status(422).text, "memory_budget");
+    }
+}

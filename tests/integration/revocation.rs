@@ -213,3 +213,55 @@ fn command_section_has_a_total_deadline() {
     }
     assert_contains(&upload.finish_upload(), "ok refs/heads/main");
 }
+
+#[test]
+fn revocation_by_id_lasts_whatever_its_expiry_says() {
+    let cluster = TestCluster::start_private(SMALL_CLUSTER);
+    let remote = cluster.create_remote();
+    let issue_token =
+        || cluster.call_api(EAST_1, "POST", "tokens", &json!({"repository": remote.name})).expect_json(201);
+    let [first, second, third] = [(); 3].map(|()| issue_token());
+    for request in [
+        json!({"id": first["id"], "expires_at": 0}),
+        json!({"revocations": [{"id": second["id"], "expires_at": 0}]}),
+        json!({"token": third["token"]}),
+    ] {
+        cluster.call_api(EAST_1, "POST", "tokens/revoke", &request).expect_status(204);
+    }
+    for issued in [first, second] {
+        let (token, path) = (issued["token"].as_str().unwrap(), format!("repos/{}/refs", remote.name));
+        cluster.call_api_with_token(token, WEST_1, "GET", &path, &Value::Null).expect_status(401);
+    }
+}
+
+#[test]
+fn revocation_of_an_admin_token_ends_the_tokens_that_descend_from_it() {
+    let cluster = TestCluster::start_private(SMALL_CLUSTER);
+    let remote = cluster.create_remote();
+    let (other_remote, admin_token) = (remote.issue_token(&[], 3600), cluster.sign_admin_token());
+    let issue_token = |issuer: &str, path, request: Value| {
+        let issued = cluster.call_api_with_token(issuer, EAST_1, "POST", path, &request).expect_json(201);
+        issued["token"].as_str().unwrap().to_owned()
+    };
+    let max_ttl_seconds = 10 * 366 * 86_400;
+    let request =
+        json!({"owners": ["*"], "operations": ["read", "issue_tokens"], "ttl_seconds": max_ttl_seconds});
+    let service_token = issue_token(&admin_token, "tokens/service", request);
+    let [child_token, grandchild_token] = [&admin_token, &service_token]
+        .map(|issuer| issue_token(issuer, "tokens", json!({"repository": remote.name})));
+    let assert_statuses = |expected| {
+        for (token, node_name) in
+            [(&service_token, EAST_2), (&child_token, WEST_1), (&grandchild_token, FAR_1)]
+        {
+            let path = format!("repos/{}/refs", remote.name);
+            cluster.call_api_with_token(token, node_name, "GET", &path, &Value::Null).expect_status(expected);
+        }
+    };
+    assert_statuses(200);
+    let min_end_time = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + max_ttl_seconds;
+    cluster.call_api(EAST_1, "POST", "tokens/revoke", &json!({"token": admin_token})).expect_status(204);
+    assert_statuses(401);
+    other_remote.send_get(WEST_1, "/refs").expect_status(200);
+    let listing = cluster.call_api(EAST_1, "GET", "tokens/revocations", &Value::Null).expect_json(200);
+    assert!(listing["revocations"][0]["expires_at"].as_u64() > Some(min_end_time), "{listing}");
+}

@@ -179,6 +179,11 @@ fn opens_a_cluster_of_release_0_6_0_that_crashed_during_a_move() {
     check_crash_fixture("release-0-6-0-crash", 0, 6);
 }
 
+#[test]
+fn opens_a_cluster_of_format_7_that_crashed_during_a_move() {
+    check_crash_fixture("format-7-crash", 0, 7);
+}
+
 fn check_crash_fixture(fixture: &str, expected_upgrade_count: usize, expected_version: u8) {
     let cluster = start_six_nodes(fixture);
     extract_crash_fixture(&cluster, fixture);

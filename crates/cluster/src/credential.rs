@@ -25,6 +25,8 @@ struct VerifiedToken {
     issuer_id: Option<u128>,
     #[serde(with = "refquorum_types::added_field")]
     subject: Option<Subject>,
+    #[serde(with = "refquorum_types::added_field")]
+    admin_id: Option<u128>,
 }
 
 /// Identifies a token in the revocation list.
@@ -36,6 +38,9 @@ pub(crate) struct RevocationKey {
     /// The service token whose revocation ends this token too.
     #[serde(with = "refquorum_types::added_field")]
     pub issuer_id: Option<u128>,
+    /// The admin token that has issued this one or its service token, and whose revocation ends it too.
+    #[serde(with = "refquorum_types::added_field")]
+    pub admin_id: Option<u128>,
 }
 
 impl Credential {
@@ -48,6 +53,7 @@ impl Credential {
             expiry_rule: ExpiryRule::Estimate,
             issuer_id: None,
             subject: None,
+            admin_id: None,
         }))
     }
 
@@ -55,6 +61,12 @@ impl Credential {
     #[must_use]
     pub fn with_issuer(self, issuer_id: Option<u128>) -> Self {
         Self(self.0.map(|token| VerifiedToken { issuer_id, ..token }))
+    }
+
+    /// `admin_id` is that of the admin token that has issued this one or its service token.
+    #[must_use]
+    pub fn with_admin(self, admin_id: Option<u128>) -> Self {
+        Self(self.0.map(|token| VerifiedToken { admin_id, ..token }))
     }
 
     #[must_use]
@@ -99,6 +111,7 @@ impl VerifiedToken {
             id: u128::from_be_bytes(self.id),
             expires_at: self.expiry_unix_milliseconds.div_ceil(1000),
             issuer_id: self.issuer_id,
+            admin_id: self.admin_id,
         }
     }
 
@@ -121,10 +134,14 @@ impl NodeContext {
         Some(Arc::new(Actor { token_id: token.id, subject }))
     }
 
-    /// Returns whether this node's list has the token or its issuer. After a read, that list is current.
+    /// Returns whether this node's list has the token or one of its issuers. After a read, that list is current.
     pub(crate) fn has_revocation(&self, key: RevocationKey) -> bool {
         let is_revoked = |id| self.is_token_revoked(id, find_expiry_time(id).unwrap_or(u64::MAX));
-        self.is_token_revoked(key.id, key.expires_at) || key.issuer_id.is_some_and(is_revoked)
+        // A token may outlast its admin token, so only an entry counts, and not the bounds of the pruned ones.
+        let has_entry = |id| self.is_token_revoked(id, u64::MAX);
+        self.is_token_revoked(key.id, key.expires_at)
+            || key.issuer_id.is_some_and(is_revoked)
+            || key.admin_id.is_some_and(has_entry)
     }
 
     /// Checks `credential` against this node's keys, cluster time and revocation list. After a read, that list is

@@ -93,6 +93,10 @@ pub enum StartError {
     Placement(#[from] refquorum_placement::PlacementError),
     #[error("only node {0:?}, the first of peers by name, creates the cluster")]
     NotFirstFounder(String),
+    #[error(
+        "cannot read the generation counter {path}: {source}; let the node's user read it, as deploy/60-refquorum.rules does"
+    )]
+    GenerationCounter { path: PathBuf, source: io::Error },
     #[error("cannot access {path}: {source}")]
     File { path: PathBuf, source: io::Error },
     #[error("I/O error: {0}")]

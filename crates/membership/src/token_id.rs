@@ -23,7 +23,12 @@ pub fn find_expiry_time(id: u128) -> Option<u64> {
     matches!(id as u32, EXPIRY_MARKER | DEADLINE_MARKER).then_some(u64::from((id >> 32) as u32))
 }
 
-pub(crate) fn find_deadline(id: u128) -> Option<u64> {
+/// Returns `expires_at`, or the expiry time in `id` if that is later. Earlier releases stored whatever a request stated.
+pub(crate) fn correct_expiry_time(id: u128, expires_at: u64) -> u64 {
+    expires_at.max(find_expiry_time(id).unwrap_or(0))
+}
+
+pub fn find_deadline(id: u128) -> Option<u64> {
     (id as u32 == DEADLINE_MARKER).then_some((id >> 64) as u64 & MAX_DEADLINE)
 }
 

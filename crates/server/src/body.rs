@@ -179,6 +179,26 @@ impl RequestBody {
     }
 }
 
+/// Charges the memory that the parser can take for `json`, as far as the charge of its [`Buffer`] does not cover that.
+pub(crate) fn reserve_json_expansion(budget: &Arc<MemoryBudget>, json: &[u8]) -> Result<Option<Reservation>> {
+    if json.len() as u64 <= MAX_UNBUDGETED_SIZE {
+        return Ok(None);
+    }
+    let estimate_size = |pair: &[u8]| match pair {
+        [b'\\', b'"'] => 1,
+        // Each string has two, and is an element of a vector that grows by doubling.
+        [_, b'"'] => size_of::<String>(),
+        // The parser's error quotes a whole string, with an escape of 6 or more bytes for each unprintable character.
+        [_, 0x7f] => 10,
+        [_, 0x80..=0xff] => 6,
+        _ => 1,
+    };
+    let parsed_size: usize = json.windows(2).map(estimate_size).sum();
+    let reservation = budget.create_reservation(ShortagePolicy::Fail);
+    reservation.charge_bytes(parsed_size.saturating_sub((MEMORY_PER_BODY_BYTE - 1) * json.len()))?;
+    Ok(Some(reservation))
+}
+
 /// Received bytes, counted against a budget until they are dropped.
 pub(crate) struct Buffer {
     bytes: Vec<u8>,

@@ -15,8 +15,10 @@ use refquorum_git::upload_pack::ProtocolVersion;
 use refquorum_types::RepositoryName;
 use serde::de::DeserializeOwned;
 
+use crate::body::reserve_json_expansion;
 use crate::connection::ConnectionState;
 use crate::error::{Error, Result};
+use crate::error_message::format_message;
 use crate::route::find_parameter;
 use crate::state::Server;
 use crate::token::{Claims, redact_tokens};
@@ -180,15 +182,16 @@ pub(crate) async fn parse_json_body<T: DeserializeOwned + Send + 'static>(
     server: &Server,
     body: Bytes,
 ) -> Result<T> {
-    let size = body.len();
+    let (size, budget) = (body.len(), server.budgets.request_memory.clone());
     let parse_body = move || {
+        let _reservation = reserve_json_expansion(&budget, &body)?;
         let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body).trim_ascii_end();
         // Serde would assign the elements of an array to the fields of a struct.
         if json.trim_ascii_start().starts_with(b"[") {
             return Err(Error::from_invalid("invalid JSON body: expected an object, not an array"));
         }
         serde_json::from_slice(if json.is_empty() { b"{}" } else { json }).map_err(|error| {
-            let message = redact_tokens(&format!("{INVALID_JSON_PREFIX}: {error}"));
+            let message = redact_tokens(&format_message(format_args!("{INVALID_JSON_PREFIX}: {error}")));
             if error.is_data() { Error::from_invalid(message) } else { Error::from_malformed(message) }
         })
     };

@@ -9,6 +9,8 @@ use http::StatusCode;
 use refquorum_cluster::{Error as ClusterError, RefError};
 use refquorum_git::Error as GitError;
 
+use crate::error_message::format_message;
+
 /// Why a node cannot start or reload its files.
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -53,7 +55,7 @@ impl From<io::Error> for Error {
 
 impl Error {
     pub fn new(status: StatusCode, code: &'static str, message: impl Display) -> Self {
-        Self::Status { status, code, message: message.to_string() }
+        Self::Status { status, code, message: format_message(message) }
     }
 
     /// For a request that cannot be parsed.
@@ -63,7 +65,7 @@ impl Error {
 
     /// For a request with an invalid value.
     pub fn from_invalid(message: impl Display) -> Self {
-        ClusterError::InvalidRequest(message.to_string()).into()
+        ClusterError::InvalidRequest(format_message(message)).into()
     }
 
     pub fn from_forbidden(message: impl Display) -> Self {
@@ -144,7 +146,7 @@ impl Error {
 
     /// Returns the reason for an `ng` line. It has no status, so only its first words mark a push as retryable.
     pub fn format_report_reason(&self) -> String {
-        let message = self.to_string();
+        let message = format_message(self);
         let has_refusal_prefix = message.starts_with("overloaded") || message.starts_with("no quorum");
         match self.classify_error().0 {
             StatusCode::SERVICE_UNAVAILABLE if !has_refusal_prefix => format!("overloaded: {message}"),
@@ -191,7 +193,7 @@ impl Error {
         } else if self.is_outcome_unknown() {
             tracing::warn!(request_id, error = %self, "request failed");
         } else {
-            tracing::debug!(request_id, error = ?self.to_string(), "request failed");
+            tracing::debug!(request_id, error = ?format_message(self), "request failed");
         }
     }
 }

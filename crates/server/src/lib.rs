@@ -14,6 +14,7 @@ mod clone_queue;
 mod connection;
 mod dispatch;
 mod error;
+mod error_message;
 mod hot_repositories;
 mod idempotency;
 mod listener;

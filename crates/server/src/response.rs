@@ -11,6 +11,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use crate::error::Error;
+use crate::error_message::format_message;
 
 pub(crate) type Response = http::Response<Body>;
 
@@ -65,12 +66,10 @@ pub(crate) fn build_json_response(status: StatusCode, value: &impl Serialize) ->
 pub(crate) fn build_error_response(error: &Error, is_json: bool) -> Response {
     let (status, code) = error.classify_error();
     let paths = if let Error::MergeConflict { paths, .. } = error { Some(paths.clone()) } else { None };
+    let message = format_message(error);
     let mut response = match is_json {
-        true => build_json_response(
-            status,
-            &ErrorResponse { error: ErrorDetail { code, message: error.to_string(), paths } },
-        ),
-        false => build_response(status, TEXT_TYPE, create_full_body(format!("{error}\n"))),
+        true => build_json_response(status, &ErrorResponse { error: ErrorDetail { code, message, paths } }),
+        false => build_response(status, TEXT_TYPE, create_full_body(message + "\n")),
     };
     let headers = response.headers_mut();
     headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));

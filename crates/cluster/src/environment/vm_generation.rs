@@ -38,15 +38,24 @@ fn map_counter(file: &File) -> io::Result<&'static AtomicU64> {
 impl VmGeneration {
     /// Fails unless `vmclock_file` has a counter. Without that setting, a machine need not have one.
     pub fn open_configured(vmclock_file: Option<&Path>) -> Result<Option<Self>, StartError> {
-        match (Self::open_file(vmclock_file.unwrap_or(DEFAULT_FILE.as_ref())), vmclock_file) {
-            (Ok(generation), _) => Ok(Some(generation)),
-            (Err(source), Some(path)) => Err(StartError::File { path: path.into(), source }),
-            (Err(error), None) => {
-                if error.kind() != ErrorKind::NotFound {
-                    tracing::warn!(file = DEFAULT_FILE, %error, "cannot detect a resumed memory snapshot");
-                }
+        match vmclock_file {
+            Some(path) => Self::open_file(path)
+                .map(Some)
+                .map_err(|source| StartError::File { path: path.into(), source }),
+            None => Self::open_optional(DEFAULT_FILE.as_ref()),
+        }
+    }
+
+    /// Returns `None` only if the machine has no counter at `path`.
+    fn open_optional(path: &Path) -> Result<Option<Self>, StartError> {
+        match Self::open_file(path) {
+            Ok(generation) => Ok(Some(generation)),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Err(error) if error.kind() == ErrorKind::InvalidData => {
+                tracing::warn!(file = %path.display(), %error, "cannot detect a resumed memory snapshot");
                 Ok(None)
             }
+            Err(source) => Err(StartError::GenerationCounter { path: path.into(), source }),
         }
     }
 
@@ -57,7 +66,10 @@ impl VmGeneration {
         let flags =
             header.get(FLAGS_OFFSET..).and_then(<[u8]>::first_chunk).copied().map_or(0, u64::from_le_bytes);
         if header.len() < header_size || !header.starts_with(MAGIC) || flags & COUNTER_FLAG == 0 {
-            return Err(io::Error::other("expected a vmclock device with a generation counter"));
+            return Err(io::Error::new(
+                ErrorKind::InvalidData,
+                "expected a vmclock device with a generation counter",
+            ));
         }
         let counter = map_counter(&file)?;
         Ok(Self { counter, start_value: counter.load(Ordering::Relaxed) })
@@ -74,6 +86,18 @@ impl VmGeneration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn starts_without_a_counter_only_if_the_machine_has_none() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("vmclock");
+        assert!(matches!(VmGeneration::open_optional(&path), Ok(None)));
+        std::fs::write(&path, [MAGIC, &[0; 108]].concat()).unwrap();
+        assert!(matches!(VmGeneration::open_optional(&path), Ok(None)));
+        // Unlike a missing permission, a directory also fails the read for root.
+        let result = VmGeneration::open_optional(directory.path());
+        assert!(matches!(result, Err(StartError::GenerationCounter { .. })));
+    }
 
     #[test]
     fn rejects_a_configured_file_without_a_counter() {

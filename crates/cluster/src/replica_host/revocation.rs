@@ -59,6 +59,8 @@ pub(super) struct CheckToken {
     expires_at: u64,
     #[serde(with = "refquorum_types::added_field")]
     issuer_id: Option<u128>,
+    #[serde(with = "refquorum_types::added_field")]
+    admin_id: Option<u128>,
 }
 
 impl Rpc for CheckToken {
@@ -67,7 +69,12 @@ impl Rpc for CheckToken {
     type Response = Result<bool, String>;
 
     async fn execute(self, replicas: &Arc<ReplicaHost>, _caller: NodeId) -> RpcResult<Self::Response> {
-        let key = RevocationKey { id: self.token_id, expires_at: self.expires_at, issuer_id: self.issuer_id };
+        let key = RevocationKey {
+            id: self.token_id,
+            expires_at: self.expires_at,
+            issuer_id: self.issuer_id,
+            admin_id: self.admin_id,
+        };
         match replicas.clone().renew_confirmation(replicas.open_voting_replica(&self.repository).await?).await
         {
             Ok(()) => Ok(Ok(replicas.context.has_revocation(key))),
@@ -166,8 +173,10 @@ impl ReplicaHost {
         repository: RepositoryId,
         token: Option<RevocationKey>,
     ) -> Result<()> {
-        let Some(RevocationKey { id: token_id, expires_at, issuer_id }) = token else { return Ok(()) };
-        let request = CheckToken { repository, token_id, expires_at, issuer_id };
+        let Some(RevocationKey { id: token_id, expires_at, issuer_id, admin_id }) = token else {
+            return Ok(());
+        };
+        let request = CheckToken { repository, token_id, expires_at, issuer_id, admin_id };
         match self.call_coordinator(request.repository.group, |_| request.clone()).await? {
             true => Err(Error::RevokedToken),
             false => Ok(()),

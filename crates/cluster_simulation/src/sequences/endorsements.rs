@@ -143,18 +143,23 @@ fn far_push_takes_one_round_trip_for_its_advertisement_and_one_for_its_update() 
 
 #[test]
 fn two_nodes_that_have_missed_a_revocation_store_no_pack() {
-    check_missed_revocation(None);
+    check_missed_revocation(None, None);
 }
 
 #[test]
 fn two_nodes_that_have_missed_the_revocation_of_the_issuer_store_no_pack() {
-    check_missed_revocation(Some(TOKEN_ID + 1));
+    check_missed_revocation(Some(TOKEN_ID + 1), None);
+}
+
+#[test]
+fn two_nodes_that_have_missed_the_revocation_of_the_admin_token_store_no_pack() {
+    check_missed_revocation(None, Some(TOKEN_ID + 2));
 }
 
 /// Revokes the issuer of the token if it has one, and otherwise the token.
-fn check_missed_revocation(issuer_id: Option<u128>) {
+fn check_missed_revocation(issuer_id: Option<u128>, admin_id: Option<u128>) {
     run_sequence(&[], 1, async move |simulation| {
-        let credential = simulation.prepare_pushes().await.with_issuer(issuer_id);
+        let credential = simulation.prepare_pushes().await.with_issuer(issuer_id).with_admin(admin_id);
         simulation.read_advertisement("east-1", TAG_NAME).await;
         for node in ["east-1", "east-2"].map(NodeId::from_name) {
             simulation
@@ -164,7 +169,7 @@ fn check_missed_revocation(issuer_id: Option<u128>) {
                 .extend([(node, "/fetch-revocations"), (node, "/offer-revocations")]);
         }
         simulation.set_loss_filter(|_, receiver, message| reveals_revocation(receiver, message));
-        let tokens = [(issuer_id.unwrap_or(TOKEN_ID), compute_expiry_time().as_secs() + 1)];
+        let tokens = [(issuer_id.or(admin_id).unwrap_or(TOKEN_ID), compute_expiry_time().as_secs() + 1)];
         let revocation = run_command(simulation.get_machine("west-1"), async move |cluster| {
             cluster.membership.revoke_tokens(Credential::for_node(), &tokens, false).await
         });

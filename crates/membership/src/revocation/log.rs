@@ -7,7 +7,7 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use super::{AgeObservation, EXPIRY_MARGIN_SECONDS, PruningBounds, RevokedToken};
-use crate::token_id::find_deadline;
+use crate::token_id::{correct_expiry_time, find_deadline};
 use crate::{MembershipError, Result};
 
 /// Applies separately to the entries with and without a deadline, because the latter may never be pruned.
@@ -241,6 +241,7 @@ impl RevocationLog {
     }
 
     pub(super) fn insert_entry(&mut self, (id, expires_at): RevokedToken, is_committed: bool) {
+        let expires_at = correct_expiry_time(id, expires_at);
         let old_time = self.expiry_times.get(&id).copied();
         if old_time < Some(expires_at) {
             self.expiry_times.insert(id, expires_at);

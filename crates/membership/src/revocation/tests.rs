@@ -220,3 +220,16 @@ fn entries_of_an_interrupted_change_are_uncommitted_after_a_restart() {
     assert_eq!(loaded.list_uncommitted(10), Some(vec![(1, START_TIME), (2, START_TIME)]));
     assert_eq!(loaded.take_changed_keys().0, [1, 2]);
 }
+
+#[test]
+fn keeps_an_entry_that_was_stored_with_a_false_expiry() {
+    let (mut log, expires_at) = (RevocationLog::default(), START_TIME + HOUR);
+    let id = build_token_id(1, expires_at, None);
+    commit_batch(&mut log, &[(id, 0)], START_TIME, Duration::ZERO);
+    revoke_ids(&mut log, [1]);
+    assert!(log.contains_token(id, expires_at));
+
+    let (list, empty_list) = (Revocations::from_tokens(&[(id, 0)]), Revocations::default());
+    let list = list.build_next_version(&empty_list, [(1, expires_at)], START_TIME, true, 0, false);
+    assert!(list.unwrap().unwrap().contains_token(id, expires_at));
+}

@@ -6,6 +6,7 @@ use refquorum_types::encoding::UnknownFields;
 use serde::{Deserialize, Serialize};
 
 use super::{EXPIRY_MARGIN_SECONDS, PruningBounds};
+use crate::token_id::correct_expiry_time;
 use crate::{MembershipError, Result};
 
 /// Applies separately to the entries with `UNKNOWN_EXPIRY`, which are never pruned, and to the others.
@@ -77,7 +78,7 @@ impl Revocations {
         }
         for (has_expiry, explanation) in [
             (true, "unexpired tokens are already revoked; rotate the token key instead"),
-            (false, "ids are already revoked without an expiry; pass expires_at, or the token itself"),
+            (false, "ids are already revoked without an expiry; pass the token itself"),
         ] {
             let has_new_entry = tokens.iter().any(|(_, time)| (*time != UNKNOWN_EXPIRY) == has_expiry);
             if !is_restore
@@ -97,6 +98,7 @@ impl Revocations {
     }
 
     fn prune_entries(&mut self, now: u64) {
+        self.expiry_times.iter_mut().for_each(|(id, time)| *time = correct_expiry_time(*id, *time));
         let is_full = count_entries(&self.expiry_times, true, 0) > MAX_REVOCATION_COUNT;
         let end_time = now.saturating_sub(if is_full { 0 } else { EXPIRY_MARGIN_SECONDS });
         let entries = self.expiry_times.extract_if(.., |_, time| *time < end_time);

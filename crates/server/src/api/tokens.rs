@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use http::StatusCode;
-use refquorum_cluster::token_id::find_expiry_time;
+use refquorum_cluster::token_id::{find_deadline, find_expiry_time};
 use refquorum_types::{ClusterVersion, RepositoryName, Subject};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -125,7 +125,10 @@ fn parse_ttl(ttl_seconds: Option<u64>) -> Result<Duration> {
 async fn build_claims(call: &Call<'_>, grant: Grant, ttl: Duration) -> Result<Claims> {
     let context = &call.server.cluster.context;
     let now = context.measure_token_time(call.credential.get_expiry_rule(), ttl).await?;
-    Ok(call.claims.issue_claims(grant, ttl, now, |ttl| context.compute_token_deadline(ttl)))
+    let mut claims = call.claims.issue_claims(grant, ttl, now, |ttl| context.compute_token_deadline(ttl));
+    // A token that has passed it on shows that the version is active, even if this node lags.
+    claims.admin_id.take_if(|_| call.claims.is_admin() && !context.has_version(ClusterVersion::V8));
+    Ok(claims)
 }
 
 fn build_token_response(call: &Call<'_>, claims: &Claims) -> Response {
@@ -195,7 +198,7 @@ pub(crate) async fn list_revocations(call: &Call<'_>) -> Result<Response> {
 struct RevocationRequest {
     token: Option<String>,
     id: Option<String>,
-    /// With `id`: the token's `expires_at`, after which the revocation is forgotten. Ids since 0.5.0 include it.
+    /// Accepted with `id`, and ignored. Ids since 0.5.0 include the expiry.
     expires_at: Option<u64>,
     /// Several tokens, as `GET /tokens/revocations` lists them.
     #[schema(value_type = Option<Vec<Revocation>>)]
@@ -224,12 +227,22 @@ pub(crate) async fn keep_revocation(call: &Call<'_>) {
     }
 }
 
-/// Returns the id and the expiry time of each token to revoke.
+/// Returns the time until which the revocation of a token must last. An admin token may have issued tokens until its expiry.
+fn compute_revocation_end(call: &Call<'_>, expires_at: u64, may_be_admin: bool) -> u64 {
+    // The list of version 6 is too small for such entries, and no token of that version records its issuer.
+    let has_log = call.server.cluster.context.has_prepared_version(ClusterVersion::V7);
+    expires_at.saturating_add(if may_be_admin && has_log { MAX_TTL_SECONDS } else { 0 })
+}
+
+/// Returns the id of each token to revoke, and the end of its revocation.
 fn parse_revocation(call: &Call<'_>, request: RevocationRequest) -> Result<Vec<(u128, u64)>> {
     let parse_id = |id: String| {
         let id = u128::from_str_radix(&id, 16).ok().filter(|_| id.len() == 32);
         id.ok_or_else(|| Error::from_invalid("id is not 32 hexadecimal digits"))
     };
+    // No admin token has a deadline.
+    let find_end =
+        |id| Some(compute_revocation_end(call, find_expiry_time(id)?, find_deadline(id).is_none()));
     // An id does not show whose token it is.
     if request.token.is_none() {
         call.claims.check_admin()?;
@@ -243,17 +256,22 @@ fn parse_revocation(call: &Call<'_>, request: RevocationRequest) -> Result<Vec<(
                 Some(name) => call.claims.check_operation(Operation::IssueTokens, Some(name.get_owner()))?,
                 None => call.claims.check_admin()?,
             }
-            Ok(vec![(claims.get_id(), claims.get_expiry_time())])
+            Ok(vec![(
+                claims.get_id(),
+                compute_revocation_end(call, claims.get_expiry_time(), claims.is_admin()),
+            )])
         }
-        RevocationRequest { token: None, id: Some(id), expires_at, revocations: None } => {
+        RevocationRequest { token: None, id: Some(id), expires_at: _, revocations: None } => {
             let id = parse_id(id)?;
             annotate_request(call.head, |entry| entry.set_target_token(id));
-            Ok(vec![(id, expires_at.or(find_expiry_time(id)).unwrap_or(u64::MAX))])
+            Ok(vec![(id, find_end(id).unwrap_or(u64::MAX))])
         }
         RevocationRequest { token: None, id: None, expires_at: None, revocations: Some(revocations) } => {
             revocations
                 .into_iter()
-                .map(|JsonObject(Revocation { id, expires_at })| Ok((parse_id(id)?, expires_at)))
+                .map(|JsonObject(Revocation { id, expires_at })| {
+                    parse_id(id).map(|id| (id, expires_at.max(find_end(id).unwrap_or(0))))
+                })
                 .collect()
         }
         _ => Err(Error::from_invalid(

@@ -27,6 +27,9 @@ pub(crate) struct Claims {
     pub base_oid: Option<ObjectId>,
     #[serde(skip)]
     pub extension: Extension,
+    /// The admin token that has issued this one or its service token, and whose revocation ends it. Needs cluster version 8.
+    #[serde(skip)]
+    pub admin_id: Option<u128>,
     /// The key that has verified the token.
     #[serde(skip)]
     pub(super) verifying_key: KeyFingerprint,
@@ -70,12 +73,12 @@ impl Claims {
         let expiry_unix_milliseconds = get_unix_milliseconds(now).saturating_add(ttl_milliseconds);
         let id =
             build_token_id(rand::random(), expiry_unix_milliseconds.div_ceil(1000), deadline).to_be_bytes();
-        let (base_oid, extension, verifying_key) = Default::default();
-        Self { id, expiry_unix_milliseconds, grant, base_oid, extension, verifying_key }
+        let (base_oid, extension, admin_id, verifying_key) = Default::default();
+        Self { id, expiry_unix_milliseconds, grant, base_oid, extension, admin_id, verifying_key }
     }
 
-    /// Like [`Self::new`], for a token that this one issues. If this is a service token, the new one expires no later,
-    /// and ends with its revocation.
+    /// Like [`Self::new`], for a token that this one issues, and that ends with its revocation. If this is a service token,
+    /// the new one expires no later.
     pub fn issue_claims(
         &self,
         grant: Grant,
@@ -84,13 +87,16 @@ impl Claims {
         compute_deadline: impl FnOnce(Duration) -> Option<u64>,
     ) -> Self {
         if self.is_admin() {
-            return Self::new(grant, ttl, now, compute_deadline(ttl));
+            return Self {
+                admin_id: Some(self.get_id()),
+                ..Self::new(grant, ttl, now, compute_deadline(ttl))
+            };
         }
         let expiry_time = SystemTime::UNIX_EPOCH + Duration::from_millis(self.expiry_unix_milliseconds);
         let remaining_milliseconds = self.expiry_unix_milliseconds.saturating_sub(get_unix_milliseconds(now));
         let ttl = ttl.min(Duration::from_millis(remaining_milliseconds));
         let mut claims = Self::new(grant, ttl, now.min(expiry_time), compute_deadline(ttl));
-        claims.extension.issuer_id = Some(self.get_id());
+        (claims.extension.issuer_id, claims.admin_id) = (Some(self.get_id()), self.admin_id);
         claims
     }
 
@@ -107,6 +113,7 @@ impl Claims {
         Credential::from_token(self.get_id(), self.expiry_unix_milliseconds, self.verifying_key)
             .with_subject(self.extension.subject)
             .with_issuer(self.extension.issuer_id)
+            .with_admin(self.admin_id)
     }
 
     pub fn get_repository_name(&self) -> Option<&RepositoryName> {

@@ -1,19 +1,23 @@
-//! The bytes of a token's claims: those of the first release, and then a `base_oid`, an [`Extension`] or nothing.
+//! The bytes of a token's claims: those of the first release, and then a `base_oid`, an [`Extension`], that with an `admin_id`, or nothing.
 //! A node rejects a token with bytes that it does not know.
 
 use super::claims::{Claims, Extension};
 
 /// No encoded `ObjectId` starts with this byte, so version 6 cannot mistake an extension for a `base_oid`.
 const EXTENSION_TAG: u8 = 7;
+const ADMIN_ID_TAG: u8 = 8;
 
 pub(super) fn encode_claims(claims: &Claims) -> Vec<u8> {
     let mut payload = Vec::new();
-    match &claims.base_oid {
-        base_oid if claims.extension != Extension::default() => {
+    match (&claims.base_oid, claims.admin_id) {
+        (base_oid, Some(admin_id)) => {
+            postcard::to_extend(&(claims, ADMIN_ID_TAG, base_oid, &claims.extension, admin_id), &mut payload)
+        }
+        (base_oid, None) if claims.extension != Extension::default() => {
             postcard::to_extend(&(claims, EXTENSION_TAG, base_oid, &claims.extension), &mut payload)
         }
-        Some(base_oid) => postcard::to_extend(&(claims, base_oid), &mut payload),
-        None => postcard::to_extend(claims, &mut payload),
+        (Some(base_oid), None) => postcard::to_extend(&(claims, base_oid), &mut payload),
+        (None, None) => postcard::to_extend(claims, &mut payload),
     }
     .expect("encoding into a vector cannot fail");
     payload
@@ -25,6 +29,10 @@ pub(super) fn decode_claims(payload: &[u8]) -> Option<Claims> {
         [] => {}
         [EXTENSION_TAG, rest @ ..] => {
             (claims.base_oid, claims.extension) = postcard::from_bytes_exact(rest).ok()?;
+        }
+        [ADMIN_ID_TAG, rest @ ..] => {
+            let (base_oid, extension, admin_id) = postcard::from_bytes_exact(rest).ok()?;
+            (claims.base_oid, claims.extension, claims.admin_id) = (base_oid, extension, Some(admin_id));
         }
         _ => claims.base_oid = Some(postcard::from_bytes_exact(rest).ok()?),
     }
@@ -39,6 +47,18 @@ mod tests {
 
     use super::*;
     use crate::token::Grant;
+
+    #[test]
+    fn encodes_an_admin_id_so_that_version_7_rejects_it() {
+        for base_oid in [None, Some(ObjectId::from([7; 20]))] {
+            let mut claims = Claims::new(Grant::Admin, Duration::MAX, SystemTime::now(), None);
+            (claims.base_oid, claims.admin_id) = (base_oid, Some(u128::MAX));
+            let payload = encode_claims(&claims);
+            let (_, rest) = postcard::take_from_bytes::<Claims>(&payload).unwrap();
+            assert!(rest[0] != EXTENSION_TAG && postcard::from_bytes_exact::<ObjectId>(rest).is_err());
+            assert_eq!(decode_claims(&payload), Some(claims));
+        }
+    }
 
     #[test]
     fn encodes_an_extension_so_that_version_6_rejects_it() {
