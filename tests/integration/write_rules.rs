@@ -183,7 +183,9 @@ fn rules_and_new_tokens_need_cluster_version_7() {
     }
     assert!(!records_token_id(MAIN));
     cluster.run_admin("cluster upgrade");
-    wait_until("east-1 has version 7", || cluster.wait_until_settled(EAST_1)["cluster_version"] == 7);
+    wait_until("east-1 has the newest version", || {
+        cluster.wait_until_settled(EAST_1)["cluster_version"] == crate::rolling_upgrade::NEWEST_VERSION
+    });
     for (method, path, body, expected_status) in &requests {
         cluster.call_api(EAST_1, method, path, body).expect_status(*expected_status);
     }

@@ -135,7 +135,7 @@ impl RequestBody {
     }
 
     /// Reads the whole body, which may have at most `max_size` bytes after decompression, beside `want` lines of
-    /// `max_want_size` bytes.
+    /// `max_want_size` bytes. If that is 0, the body is JSON, and is also charged for its parser.
     pub async fn read_to_end(
         &mut self,
         budget: &Arc<MemoryBudget>,
@@ -151,6 +151,7 @@ impl RequestBody {
         };
         check_size(self.body.size_hint().lower().saturating_sub(max_want_size))?;
         let (mut buffer, mut want_meter) = (None::<Buffer>, WantMeter::default());
+        let mut parsed_size = 0;
         while let Some(chunk) = self.read_chunk().await? {
             if buffer.is_none()
                 && self.is_finished()
@@ -163,7 +164,14 @@ impl RequestBody {
             buffer.append_bytes(&chunk)?;
             if max_want_size > 0 {
                 check_size(buffer.as_ref().len() as u64 - want_meter.measure_wants(buffer.as_ref()))?;
+            } else {
+                parsed_size += estimate_parsed_size(&chunk);
             }
+        }
+        if let Some(Buffer { bytes, reservation }) = &buffer {
+            reservation.charge_transfer_bytes(
+                parsed_size.saturating_sub((MEMORY_PER_BODY_BYTE - 1) * bytes.len()),
+            )?;
         }
         Ok(buffer.map(Bytes::from_owner).unwrap_or_default())
     }
@@ -179,11 +187,8 @@ impl RequestBody {
     }
 }
 
-/// Charges the memory that the parser can take for `json`, as far as the charge of its [`Buffer`] does not cover that.
-pub(crate) fn reserve_json_expansion(budget: &Arc<MemoryBudget>, json: &[u8]) -> Result<Option<Reservation>> {
-    if json.len() as u64 <= MAX_UNBUDGETED_SIZE {
-        return Ok(None);
-    }
+/// Returns an upper estimate of the memory that the parser takes for a part of a JSON body.
+fn estimate_parsed_size(json: &[u8]) -> usize {
     let estimate_size = |pair: &[u8]| match pair {
         [b'\\', b'"'] => 1,
         // Each string has two, and is an element of a vector that grows by doubling.
@@ -193,10 +198,8 @@ pub(crate) fn reserve_json_expansion(budget: &Arc<MemoryBudget>, json: &[u8]) ->
         [_, 0x80..=0xff] => 6,
         _ => 1,
     };
-    let parsed_size: usize = json.windows(2).map(estimate_size).sum();
-    let reservation = budget.create_reservation(ShortagePolicy::Fail);
-    reservation.charge_bytes(parsed_size.saturating_sub((MEMORY_PER_BODY_BYTE - 1) * json.len()))?;
-    Ok(Some(reservation))
+    // The first byte has no predecessor in this part.
+    json.windows(2).map(estimate_size).sum::<usize>() + size_of::<String>()
 }
 
 /// Received bytes, counted against a budget until they are dropped.

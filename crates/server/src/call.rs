@@ -15,7 +15,6 @@ use refquorum_git::upload_pack::ProtocolVersion;
 use refquorum_types::RepositoryName;
 use serde::de::DeserializeOwned;
 
-use crate::body::reserve_json_expansion;
 use crate::connection::ConnectionState;
 use crate::error::{Error, Result};
 use crate::error_message::format_message;
@@ -182,9 +181,8 @@ pub(crate) async fn parse_json_body<T: DeserializeOwned + Send + 'static>(
     server: &Server,
     body: Bytes,
 ) -> Result<T> {
-    let (size, budget) = (body.len(), server.budgets.request_memory.clone());
+    let size = body.len();
     let parse_body = move || {
-        let _reservation = reserve_json_expansion(&budget, &body)?;
         let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body).trim_ascii_end();
         // Serde would assign the elements of an array to the fields of a struct.
         if json.trim_ascii_start().starts_with(b"[") {
