@@ -70,6 +70,16 @@ impl RefName {
         Err(InvalidRefName { name: name.into(), reason })
     }
 
+    /// Fails for a name that can only be updated or deleted.
+    pub fn check_depth(&self) -> Result<(), String> {
+        match self.as_str().split('/').nth(MAX_REF_NAME_DEPTH) {
+            Some(_) => {
+                Err(format!("the components of {self} exceed max_ref_name_depth={MAX_REF_NAME_DEPTH}"))
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Wraps a name that does not come from a client, without validation.
     pub fn from_trusted(name: &str) -> Self {
         Self(

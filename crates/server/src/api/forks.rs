@@ -61,6 +61,7 @@ pub(super) async fn create_fork(
         result => result?,
     };
     let default_branch = default_branch.unwrap_or_else(|| source.repository.get_default_branch().clone());
+    default_branch.check_depth().map_err(Error::from_invalid)?;
     Ok(cluster.repositories.create_fork(catalog_request, name, default_branch, source).await?)
 }
 

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 
 use foldhash::HashSet;
 use refquorum_replication::{Command, Priority, Registers, UpdateRequest, Value, estimate_size};
-use refquorum_types::{MAX_REF_NAME_DEPTH, ObjectId, RefName, RefTarget, iterate_ancestors};
+use refquorum_types::{ObjectId, RefName, RefTarget, iterate_ancestors};
 use tokio::sync::SemaphorePermit;
 use tokio::time::Instant;
 
@@ -46,13 +46,12 @@ fn measure_updates(updates: &[RefUpdate], registers: &Registers) -> Result<usize
             "{size} bytes of refs, at 64 and the name for each, exceed max_transaction_size={MAX_TRANSACTION_SIZE}"
         )));
     }
-    let is_too_deep = |name: &&str| {
-        name.split('/').nth(MAX_REF_NAME_DEPTH).is_some() && registers.get_value(name).is_none()
-    };
-    if let Some(name) = updates.iter().map(|update| update.name.as_str()).find(is_too_deep) {
-        return Err(Error::InvalidRequest(format!(
-            "the components of {name} exceed max_ref_name_depth={MAX_REF_NAME_DEPTH}"
-        )));
+    for RefUpdate { name, .. } in updates {
+        if let Err(message) = name.check_depth()
+            && registers.get_value(name.as_str()).is_none()
+        {
+            return Err(Error::InvalidRequest(message));
+        }
     }
     let mut covered = updates.iter().flat_map(|update| registers.iterate_descendants(&update.name));
     let covered_size = covered.try_fold(0, |sum, (name, _)| {
