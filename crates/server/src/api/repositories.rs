@@ -138,6 +138,10 @@ pub(crate) async fn create_repository(call: &Call<'_>, name: &str) -> Result<Res
         let summary = build_summary(&name, &settings.default_branch, settings.object_format);
         return Ok(build_json_response(StatusCode::CREATED, &summary));
     }
+    // The state stops the exports, and only this operation clears it.
+    if request.transfer_state.is_some() {
+        call.claims.check_operation(Operation::Configure, Some(name.get_owner()))?;
+    }
     let settings = RepositorySettings {
         default_branch: parse_branch_name(request.default_branch.as_deref().unwrap_or("main"))?,
         object_format: request.object_format.unwrap_or_default(),
