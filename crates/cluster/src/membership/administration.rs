@@ -44,8 +44,11 @@ pub struct ClusterStatus {
     pub awaited_nodes: Vec<String>,
     pub nodes: Vec<NodeStatus>,
     pub dedicated_groups: Vec<DedicatedGroup>,
-    /// The cluster time, in seconds since the Unix epoch.
-    pub unix_time: u64,
+    /// The cluster time, in seconds since the Unix epoch. All three times are `None` until this node has read three clocks.
+    pub unix_time: Option<u64>,
+    pub unix_milliseconds: Option<u64>,
+    /// A time that three clocks have reached.
+    pub confirmed_unix_milliseconds: Option<u64>,
 }
 
 #[derive(Debug, Serialize)]
@@ -164,6 +167,10 @@ impl MembershipDriver {
             group: group.0,
             nodes: nodes.iter().filter_map(|node| Some(map.get_node(*node)?.name.clone())).collect(),
         });
+        let has_measurement = self.context.get_cluster_time().is_some();
+        let [cluster_time, confirmed_time] =
+            [self.context.estimate_cluster_time(), self.context.get_confirmed_time()]
+                .map(|time| time.duration_since(std::time::UNIX_EPOCH).ok().filter(|_| has_measurement));
         Ok(ClusterStatus {
             cluster_id: format!("{:016x}", map.cluster_id),
             lineage: map.lineage.iter().map(|generation| format!("{generation:016x}")).collect(),
@@ -180,11 +187,9 @@ impl MembershipDriver {
             awaited_nodes: self.context.list_awaited_nodes(),
             nodes,
             dedicated_groups: dedicated_groups.collect(),
-            unix_time: self
-                .context
-                .estimate_cluster_time()
-                .duration_since(std::time::UNIX_EPOCH)
-                .map_or(0, |time| time.as_secs()),
+            unix_time: cluster_time.map(|time| time.as_secs()),
+            unix_milliseconds: cluster_time.map(|time| time.as_millis() as u64),
+            confirmed_unix_milliseconds: confirmed_time.map(|time| time.as_millis() as u64),
         })
     }
 
