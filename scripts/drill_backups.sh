@@ -2,11 +2,14 @@
 # Exports beside pushes and a killed node, destroys the eight-node cluster, restores it, and compares every ref and
 # object with those of the pushing clients. Usage: drill_backups.sh REFQUORUM [REPOSITORY_COUNT]
 set -euo pipefail
+# These variables would select another cluster, another repository or a proxy.
+unset "${!REFQUORUM_@}" "${!GIT_@}"
+export GIT_CONFIG_GLOBAL=/dev/null GIT_CONFIG_NOSYSTEM=1 no_proxy='*'
 binary=$(realpath "$1") repository_count=${2:-8}
 directory=$(mktemp -d)
 cd "$directory"
 trap 'touch stop; kill "$cluster_pid"; wait; rm -rf "$directory"' EXIT
-export GIT_CONFIG_GLOBAL=/dev/null GIT_{AUTHOR,COMMITTER}_{NAME,EMAIL}=drill
+export GIT_{AUTHOR,COMMITTER}_{NAME,EMAIL}=drill
 
 start_cluster() {
   "$binary" dev up --base-port 0 --sites east=3,west=3,far=2 >cluster.log 2>&1 &

@@ -1,6 +1,9 @@
 #!/bin/bash
 # Times exports and restores on a local cluster. Usage: measure_backups.sh REFQUORUM [BLOB_MIB] [COMMIT_COUNT] [SMALL_COUNT]
 set -euo pipefail
+# These variables would select another cluster, another repository or a proxy.
+unset "${!REFQUORUM_@}" "${!GIT_@}"
+export GIT_CONFIG_GLOBAL=/dev/null GIT_CONFIG_NOSYSTEM=1 no_proxy='*'
 binary=$(realpath "$1") blob_mib=${2:-240} commit_count=${3:-10000} small_count=${4:-100}
 directory=$(mktemp -d)
 cd "$directory"

@@ -11,6 +11,7 @@ use std::process::{Child, Command, Stdio};
 use refquorum_config::TEMPORARY_FILE_PREFIX;
 use serde_json::{Value, json};
 
+use crate::damaged_objects::stop_and_damage_named_node;
 use crate::export_generations::{find_newest_generation, list_generations};
 use crate::harness::*;
 use crate::transfer::{assert_settings, create_import, wrap_git};
@@ -942,4 +943,110 @@ fn restore_fails_without_a_change_if_its_generation_is_deleted() {
     cluster.hook_requests(&mut restore, directory.path(), &hook);
     assert_contains(&expect_failure(&mut restore), "00000001/0.bundle");
     cluster.open_remote(name).send_get(EAST_1, "").expect_status(404);
+}
+
+/// Replaces the packed refs of `local` by `ref_count` names of about 1 KB that start with `prefix`.
+fn write_long_refs(local: &GitRepository, prefix: &str, ref_count: usize) {
+    let (oid, path) = (local.resolve_revision("main"), vec!["x".repeat(240); 4].join("/"));
+    let lines: String = (0..ref_count).map(|index| format!("{oid} {prefix}/{path}/{index}\n")).collect();
+    fs::write(local.get_path().join(".git/packed-refs"), lines).unwrap();
+}
+
+#[test]
+fn overwrite_at_the_ref_limit_keeps_a_renamed_branch_until_its_new_name_exists() {
+    let (cluster, local, directory) = (
+        TestCluster::start_private(&["--set=limits.max_refs_size=8MiB"]),
+        GitRepository::create_empty(),
+        create_directory(),
+    );
+    let create_commit =
+        |parent| local.run_git(&["commit-tree", "-p", parent, "-m", "Release", "main^{tree}"]);
+    local.commit_file("file", "1");
+    local.run_git(&["branch", "release", create_commit("main").trim()]);
+    write_long_refs(&local, "refs/a", 5000);
+    let create_overwrite = || create_import(&cluster, "renamed/a --overwrite", local.get_path());
+    expect_success(&mut create_overwrite());
+    let remote = cluster.open_remote("renamed/a");
+    let expected = remote.wait_for_refs(EAST_1);
+    local.run_git(&["branch", "release-1", create_commit("release").trim()]);
+    local.run_git(&["branch", "-D", "release"]);
+
+    write_long_refs(&local, "refs/b", 9000);
+    assert_contains(&expect_failure(&mut create_overwrite()), "refs exceed the limit");
+    assert!(remote.wait_for_refs(WEST_1) == expected, "a source that cannot fit has changed the refs");
+
+    // These refs fit only after the deletions.
+    write_long_refs(&local, "refs/b", 5000);
+    let mut import = create_overwrite();
+    let hook =
+        r#"[ "$1" = before:git-receive-pack ] && grep -q ref-transactions "$directory/requests" && exit 1"#;
+    cluster.hook_requests(&mut import, directory.path(), hook);
+    assert_contains(&expect_failure(&mut import), "the hook has refused");
+    assert_eq!(remote.wait_for_refs(WEST_1).get("refs/heads/release"), expected.get("refs/heads/release"));
+    expect_success(&mut create_overwrite());
+    assert!(remote.wait_for_refs(WEST_1) == local.list_refs());
+}
+
+#[test]
+fn restore_fails_for_an_existing_repository_that_no_replica_can_read() {
+    let (cluster, directory) = (TestCluster::start_private(&["--set=group_count=1"]), create_directory());
+    let (local, content) = (GitRepository::create_empty(), generate_random_bytes(2000));
+    local.commit_file("file", &content);
+    expect_success(&mut create_import(&cluster, "unreadable/a", local.get_path()));
+    expect_success(&mut create_repo_command(&cluster, &directory, "export . unreadable"));
+    cluster.open_remote("unreadable/a").wait_until_converged(EAST_1);
+    NODES.iter().for_each(|node_name| stop_and_damage_named_node(&cluster, node_name, &[&content]));
+    cluster.restart_nodes(&NODES);
+    let mut restore = create_repo_command(&cluster, &directory, "restore . --overwrite");
+    wait_until("the restore reports the damage", || {
+        expect_failure(&mut restore).contains("cannot be cloned")
+    });
+    restore_refs(&cluster, &directory, "unreadable/a");
+    local.assert_mirrored_at(&cluster.open_remote("unreadable/a").get_url(WEST_1));
+}
+
+#[test]
+fn fork_creates_no_branch_that_a_restore_would_reject() {
+    let cluster = TestCluster::get_shared();
+    create_distinct_repository(&cluster, "deep-fork/source");
+    for (component_count, expected_status) in [(31, 422), (30, 201)] {
+        let branch = vec!["d"; component_count].join("/");
+        let request = json!({"source": {"repository": "deep-fork/source"}, "default_branch": branch});
+        cluster
+            .open_remote("deep-fork/a")
+            .call_api(EAST_1, "PUT", "", &request)
+            .expect_status(expected_status);
+    }
+}
+
+/// The mock of the binary starts no cluster, and ends the script at its first change of a repository.
+#[test]
+fn backup_scripts_pass_on_no_connection_of_their_caller() {
+    let mock = r#"#!/bin/sh
+        case "$1 $2" in
+            "dev up") mkdir .refquorum && echo "$DESCRIPTION" >new && mv new .refquorum/cluster.json && exec sleep 600;;
+            "repo list") ;;
+            *) env >"$TMPDIR/environment"; exit 1
+        esac"#;
+    for script in ["drill_backups.sh", "measure_backups.sh"] {
+        let directory = create_directory();
+        let mock_file = directory.path().join("refquorum");
+        // A descriptor of this process could leak into a concurrent fork (ETXTBSY).
+        expect_success(
+            Command::new("sh").args(["-c", r#"printf %s "$0" >"$1" && chmod +x "$1""#, mock]).arg(&mock_file),
+        );
+        let mut command = Command::new(Path::new(env!("CARGO_MANIFEST_DIR")).join("scripts").join(script));
+        command.arg(mock_file).args(["4", "1"]).env("TMPDIR", directory.path());
+        command
+            .env("DESCRIPTION", json!({"nodes": vec![json!({"url": ""}); 4], "admin_token": ""}).to_string());
+        let variables =
+            ["REFQUORUM_URL", "REFQUORUM_TOKEN", "REFQUORUM_TOKEN_FILE", "REFQUORUM_CA_FILE", "GIT_DIR"];
+        expect_failure(command.envs(variables.map(|name| (name, "inherited-value"))));
+        let environment = fs::read_to_string(directory.path().join("environment")).unwrap();
+        assert_eq!(
+            environment.lines().find(|line| line.ends_with("=inherited-value")),
+            None,
+            "script={script}"
+        );
+    }
 }

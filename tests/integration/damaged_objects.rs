@@ -46,7 +46,7 @@ pub fn stop_and_damage_node(cluster: &TestCluster, contents: &[&[u8]]) {
     stop_and_damage_named_node(cluster, EAST_1, contents);
 }
 
-fn stop_and_damage_named_node(cluster: &TestCluster, node_name: &str, contents: &[&[u8]]) {
+pub fn stop_and_damage_named_node(cluster: &TestCluster, node_name: &str, contents: &[&[u8]]) {
     let node = cluster.get_node(node_name);
     send_signal(node.pid.unwrap(), "TERM");
     cluster.wait_until_stopped(node_name);

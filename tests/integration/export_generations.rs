@@ -526,3 +526,200 @@ fn shards_export_each_repository_once_despite_renames_between_them() {
     }
     assert_contains(&expect_failure(&mut create_export("2/2")), "0 <= INDEX < COUNT");
 }
+
+fn copy_directory(source: &Path, target: &Path) {
+    expect_success(Command::new("cp").args(["-a", "--remove-destination"]).arg(source.join(".")).arg(target));
+}
+
+fn replace_text(path: &Path, old_text: &str, new_text: &str) {
+    let text = fs::read_to_string(path).unwrap();
+    assert_contains(&text, old_text);
+    fs::write(path, text.replacen(old_text, new_text, 1)).unwrap();
+}
+
+#[test]
+fn files_of_release_0_6_in_a_copy_without_deletions_supersede_no_generation() {
+    let cluster = TestCluster::get_shared();
+    for has_generation_0 in [true, false] {
+        let (backup, copy) = (Backup::new(&cluster), create_directory());
+        backup.push_commit(10);
+        backup.write_legacy_export("bundle");
+        copy_directory(backup.directory.path(), copy.path());
+        let [_, expected] = [10, 10].map(|file_size| backup.export_commit(file_size));
+        if !has_generation_0 {
+            backup.run_command("prune-exports . --keep 0s");
+        }
+        copy_directory(backup.directory.path(), copy.path());
+        let backup = Backup { directory: copy, ..backup };
+        if has_generation_0 {
+            assert_eq!(backup.restore_refs(&format!("--at {}", format_current_time())), expected);
+            backup.run_command("prune-exports . --keep 0s");
+            assert_eq!(backup.restore_refs(""), expected);
+            assert!(!backup.get_legacy_path("bundle").exists());
+        } else {
+            for line in ["restore . --overwrite", "export . NAME", "prune-exports . --keep 0s"] {
+                assert_contains(&expect_failure(&mut backup.create_command(line)), "cannot tell whether");
+            }
+        }
+        assert_eq!(backup.list_numbers(), [1, 2]);
+    }
+}
+
+#[test]
+fn restore_fails_for_a_directory_on_an_absent_volume() {
+    let cluster = TestCluster::get_shared();
+    for link in ["unmounted", "unmounted/a@generations"] {
+        let backup = Backup::new(&cluster);
+        backup.export_commit(10);
+        let link = backup.directory.path().join(link);
+        fs::create_dir_all(link.parent().unwrap()).unwrap();
+        std::os::unix::fs::symlink(backup.directory.path().join("@absent"), link).unwrap();
+        assert_contains(&expect_failure(&mut backup.create_command("restore .")), "unmounted");
+        backup.run_command("restore . NAME");
+    }
+}
+
+#[test]
+fn flipped_bit_in_a_manifest_fails_its_restore_and_starts_a_new_chain() {
+    let cluster = TestCluster::get_shared();
+    for (old_text, new_text) in
+        [(r#""parent":3"#, r#""parent":2"#), (r#""parent""#, r#""parenu""#), (r#""main""#, r#""maio""#)]
+    {
+        let backup = Backup::new(&cluster);
+        let [.., expected] = [10; 4].map(|file_size| backup.export_commit(file_size));
+        replace_text(&backup.list_generations()[3].join("manifest.json"), old_text, new_text);
+        for line in ["restore . --overwrite", "prune-exports . --keep 0s"] {
+            assert_contains(&expect_failure(&mut backup.create_command(line)), "00000004/manifest.json");
+        }
+        backup.run_command("export . NAME");
+        backup.run_command("prune-exports . --keep 0s");
+        assert_eq!((backup.list_numbers(), backup.restore_refs("")), (vec![5], expected));
+    }
+}
+
+/// Both parents have the same refs, but only one has the objects that the child omits.
+#[test]
+fn export_detects_a_parent_from_another_export_directory() {
+    let cluster = TestCluster::get_shared();
+    let (backup, other_directory) = (Backup::new(&cluster), create_directory());
+    backup.export_commit(10);
+    backup.export_commit(10);
+    backup.local.run_git(&["reset", "--hard", "main~"]);
+    backup.push_refs();
+    backup.run_command("export . NAME");
+    for branch in ["first", "second", "main"] {
+        backup.remote.call_api(EAST_1, "PATCH", "", &json!({"default_branch": branch})).expect_status(200);
+        backup.run_command(&format!("export {} NAME", other_directory.path().display()));
+    }
+    backup.local.run_git(&["reset", "--hard", "main@{1}"]);
+    let expected = backup.export_commit(10);
+    fs::remove_dir_all(&backup.list_generations()[2]).unwrap();
+    copy_directory(other_directory.path(), backup.directory.path());
+    assert_contains(&backup.run_command("export . NAME"), "exported");
+    assert_eq!(backup.restore_refs(""), expected);
+}
+
+#[test]
+fn restore_by_time_fails_if_the_next_generation_is_deleted() {
+    let cluster = TestCluster::get_shared();
+    let backup = Backup::new(&cluster);
+    let states = [10; 3].map(|file_size| (backup.export_commit(file_size), format_current_time()));
+    backup.restore_refs("");
+    backup.export_commit(10);
+    // A pruning deletes this one first.
+    fs::remove_dir_all(&backup.list_generations()[2]).unwrap();
+    let mut restore = backup.create_command(&format!("restore . --overwrite --at {}", states[2].1));
+    assert_contains(&expect_failure(&mut restore), "generation 3 was deleted");
+    assert_eq!(backup.restore_refs(&format!("--at {}", states[0].1)), states[0].0);
+}
+
+#[test]
+fn restore_by_time_selects_no_wrong_generation_after_a_wrong_local_clock() {
+    let cluster = TestCluster::get_shared();
+    for clock_offset_seconds in [-60, -3, 3600] {
+        let backup = Backup::new(&cluster);
+        let (expected, earlier_time) = (backup.export_commit(10), format_current_time());
+        backup.push_commit(10);
+        assert!(backup.run_with_faults("export . NAME", clock_offset_seconds, 0));
+        if clock_offset_seconds < 0 {
+            assert_eq!(backup.restore_refs(&format!("--at {earlier_time}")), expected);
+        } else {
+            let mut restore =
+                backup.create_command(&format!("restore . --overwrite --at {}", format_current_time()));
+            assert_contains(&expect_failure(&mut restore), "both before and after --at");
+        }
+    }
+}
+
+/// Exports three chains of one generation each.
+fn export_chains(backup: &Backup) {
+    for _ in 0..3 {
+        backup.export_commit(10);
+        backup.restore_refs("");
+    }
+}
+
+/// The hook makes the node's status that of release 0.6.0, or of an isolated node of 0.7.0 with the same wrong clock.
+#[test]
+fn pruning_trusts_no_time_from_a_node_of_an_earlier_release() {
+    let cluster = TestCluster::get_shared();
+    let wrong_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64 + YEAR_SECONDS;
+    for status in [json!({}), json!({"unix_time": wrong_time})] {
+        let (backup, hook_directory) = (Backup::new(&cluster), create_directory());
+        export_chains(&backup);
+        let hook = format!(
+            r#"[ "$1" = after:cluster ] && printf 'HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{status}' >"$directory/response""#
+        );
+        for line in ["export . NAME", "prune-exports . --keep 30d"] {
+            let mut command = backup.create_command(line);
+            cluster.hook_requests(&mut command, hook_directory.path(), &hook);
+            let (fault_file, _library) = preload_faults(&mut command, 0);
+            fault_file.write_all_at(&YEAR_SECONDS.to_ne_bytes(), 0).unwrap();
+            expect_success(&mut command);
+        }
+        assert_eq!(backup.list_numbers(), [1, 2, 3, 4], "status={status}");
+    }
+}
+
+#[test]
+fn node_reports_no_time_before_it_has_read_three_clocks() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    cluster.wait_until_settled(EAST_1);
+    let read_times = || {
+        let mut status = Value::Null;
+        wait_until("the node reports its status", || {
+            let output = cluster.create_admin_command("cluster status --json").output().unwrap();
+            serde_json::from_slice(&output.stdout).map(|value| status = value).is_ok()
+        });
+        ["unix_time", "unix_milliseconds", "confirmed_unix_milliseconds"].map(|field| status[field].is_u64())
+    };
+    wait_until("the node reports its times", || read_times() == [true; 3]);
+    cluster.kill_nodes(&NODES);
+    cluster.start_node(EAST_1).unwrap();
+    assert_eq!(read_times(), [false; 3]);
+}
+
+#[test]
+fn shard_exports_a_renamed_repository_whose_generation_it_supersedes() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    let expected = crate::backups::create_distinct_repository(&cluster, "superseded/app");
+    let export_shard = |directory: &TempDir, index: usize| {
+        expect_success(&mut create_repo_command(
+            &cluster,
+            directory,
+            &format!("export . superseded --shard {index}/2"),
+        ))
+    };
+    let find_shard_index = || usize::from(!export_shard(&create_directory(), 0).contains("superseded/app"));
+    let first_index = find_shard_index();
+    export_shard(&directory, first_index);
+    cluster.run_admin("repo rename superseded/app superseded/old");
+    cluster.run_admin("repo create superseded/app");
+    while find_shard_index() == first_index {
+        cluster.run_admin("repo delete superseded/app");
+        cluster.run_admin("repo create superseded/app");
+    }
+    assert_contains(&export_shard(&directory, 1 - first_index), "superseded/old");
+    assert_eq!(restore_with_stock_git(&find_newest_generation(&directory, "superseded/old")), expected);
+    assert!(!export_shard(&directory, 1 - first_index).contains("superseded/old"));
+}

@@ -69,6 +69,7 @@ mod push;
 mod push_answers;
 mod push_haves;
 mod recovery;
+mod released_exports;
 mod replica_states;
 mod request_resources;
 mod restored_revocations;

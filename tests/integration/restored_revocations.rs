@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 
+use crate::backups::create_repo_command;
 use crate::harness::*;
 
 #[test]
@@ -87,4 +88,24 @@ fn restores_more_revocations_than_a_list_of_version_6_can_have() {
     let agent = remote.issue_token(&[], 3600);
     cluster.call_api(EAST_1, "POST", "tokens/revoke", &json!({"token": agent.token})).expect_status(204);
     agent.send_get(WEST_1, "").expect_status(401);
+}
+
+#[test]
+fn restore_changes_nothing_without_an_intact_file_of_revocations() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    let (remote, path) = (cluster.create_remote(), directory.path().join("@revocations.json"));
+    let request = json!({"token": remote.issue_token(&[], 3600).token});
+    cluster.call_api(EAST_1, "POST", "tokens/revoke", &request).expect_status(204);
+    expect_success(&mut create_repo_command(&cluster, &directory, &format!("export . {}", remote.name)));
+    cluster.run_admin(&format!("repo delete {}", remote.name));
+    let (text, mut restore) =
+        (std::fs::read_to_string(&path).unwrap(), create_repo_command(&cluster, &directory, "restore ."));
+    std::fs::remove_file(&path).unwrap();
+    assert_contains(&expect_failure(&mut restore), "@revocations.json is missing");
+    std::fs::write(&path, text.replacen(r#""expires_at":"#, r#""expires_at":1"#, 1)).unwrap();
+    assert_contains(&expect_failure(&mut restore), "differs from file_xxh3_128");
+    cluster.open_remote(&remote.name).send_get(EAST_1, "").expect_status(404);
+    std::fs::write(&path, text).unwrap();
+    assert_contains(&String::from_utf8_lossy(&restore.output().unwrap().stderr), "later revocations");
+    cluster.open_remote(&remote.name).send_get(EAST_1, "").expect_status(200);
 }

@@ -320,3 +320,54 @@ fn imports_with_a_git_that_rejects_origin_for_a_mirror() {
     expect_success(&mut import);
     local.assert_mirrored_at(&cluster.open_remote("old-git/a").get_url(EAST_1));
 }
+
+#[test]
+fn fast_forward_undoes_no_reset_deletion_or_erasure() {
+    let (cluster, local) =
+        (TestCluster::start_private(&["--set=group_count=1"]), GitRepository::create_empty());
+    local.commit_file("file", "1");
+    local.commit_file("file", "2");
+    local.run_git(&["branch", "topic"]);
+    for (name, refspec, message) in [
+        ("reverted/reset", "+main~:refs/heads/main", "a forced update has removed"),
+        ("reverted/deleted", ":refs/heads/topic", "refs/heads/topic was deleted"),
+    ] {
+        let remote = cluster.open_remote(name);
+        let mut import = create_import(&cluster, &format!("{name} --fast-forward"), local.get_path());
+        expect_success(&mut import);
+        local.run_git(&["push", &remote.get_url(EAST_1), refspec]);
+        let expected = remote.list_refs(WEST_1);
+        local.commit_file("file", name);
+        assert_contains(&expect_failure(&mut import), message);
+        cluster.run_admin(&format!("repo gc {name} --retention 0s"));
+        assert_contains(&expect_failure(&mut import), "an erasure has purged the ref history");
+        assert_eq!(remote.list_refs(WEST_1), expected);
+    }
+}
+
+#[test]
+fn fast_forward_that_exceeds_one_push_changes_all_refs_or_none() {
+    let limits = ["max_pack_size=1MiB", "max_object_size=700KiB", "max_refs_per_push=10"];
+    let arguments = limits.map(|limit| format!("--set=limits.{limit}"));
+    let cluster = TestCluster::start_private(&arguments.each_ref().map(String::as_str));
+    let (local, remote) = (GitRepository::create_empty(), cluster.open_remote("divided/a"));
+    let mut import = create_import(&cluster, "divided/a --fast-forward", local.get_path());
+    local.commit_file("file", "1");
+    expect_success(&mut import);
+    let expected = local.list_refs();
+    (0..3).for_each(|_| _ = local.commit_file("file", generate_random_bytes(600_000)));
+    let oid = local.run_git_with_input(&["hash-object", "-w", "--stdin"], &generate_random_bytes(800_000));
+    local.run_git(&["tag", "large", str::from_utf8(&oid).unwrap().trim()]);
+    assert_contains(&expect_failure(&mut import), "max_object_size");
+    assert_eq!(remote.list_refs(WEST_1), expected);
+
+    local.run_git(&["tag", "--delete", "large"]);
+    (0..10).for_each(|index| _ = local.run_git(&["tag", &format!("v{index}")]));
+    assert_contains(&expect_failure(&mut import), "max_refs_per_push");
+    assert_eq!(remote.list_refs(WEST_1), expected);
+    assert!(remote.send_get(WEST_1, "").expect_json(200)["transfer_state"].is_null());
+
+    local.run_git(&["tag", "--delete", "v9"]);
+    expect_success(&mut import);
+    local.assert_mirrored_at(&remote.get_url(WEST_1));
+}

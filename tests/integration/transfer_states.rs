@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use crate::backups::{REJECT_PUSHES, create_distinct_repository, create_repo_command};
 use crate::export_generations::list_generations;
 use crate::harness::*;
+use crate::service_tokens::IssuedToken;
 use crate::transfer::{create_import, wrap_git};
 
 fn fail_first_push(cluster: &TestCluster, mut command: Command) {
@@ -162,4 +163,59 @@ fn import_reports_what_it_omits() {
     wrap_git(&mut import, directory.path(), r#"[ "$1 $2" = "rev-list --objects" ] && exit 1"#);
     assert_contains(&expect_failure(&mut import), "Git LFS pointers");
     assert_eq!(list_omissions("resumed"), expected);
+}
+
+#[test]
+fn import_does_not_complete_an_unfinished_restore() {
+    let (cluster, directory, name) = (TestCluster::get_shared(), create_directory(), "taken-over/a");
+    let mirror = GitRepository::create_empty();
+    mirror.commit_file("file", "1");
+    expect_success(&mut create_import(&cluster, name, mirror.get_path()));
+    cluster.open_remote(name).create_commit(EAST_1, &build_file_commit("refs/heads/topic", None, "2"));
+    expect_success(&mut create_repo_command(&cluster, &directory, "export . taken-over"));
+    for is_created_first in [false, true] {
+        cluster.run_admin("repo delete taken-over/a");
+        if is_created_first {
+            cluster.run_admin("repo create taken-over/a");
+        }
+        fail_first_push(&cluster, create_repo_command(&cluster, &directory, "restore ."));
+        for arguments in ["taken-over/a --fast-forward", name] {
+            let output = expect_failure(&mut create_import(&cluster, arguments, mirror.get_path()));
+            assert_contains(&output, "a restore of this repository has not finished");
+        }
+        assert_export_fails(&cluster, &directory, name);
+    }
+}
+
+#[test]
+fn import_with_a_token_that_cannot_clear_the_mark_creates_no_repository() {
+    let (cluster, local) = (TestCluster::get_shared(), GitRepository::create_empty());
+    local.commit_file("file", "1");
+    let create_service_import = |operations: &[&str]| {
+        let token = IssuedToken::issue_service_token(&cluster, "service-import", operations);
+        let mut import =
+            create_command(&["repo", "import", "service-import/a", "--url", &cluster.get_node(EAST_1).url]);
+        import.arg(local.get_path()).env("REFQUORUM_TOKEN", token.get_token());
+        import
+    };
+    assert_contains(&expect_failure(&mut create_service_import(&["create", "read", "write"])), "configure");
+    cluster.open_remote("service-import/a").send_get(WEST_1, "").expect_status(404);
+    expect_success(&mut create_service_import(&["create", "read", "write", "configure"]));
+}
+
+#[test]
+fn import_lists_a_ref_that_git_does_not_clone() {
+    let (cluster, directory, local) =
+        (TestCluster::get_shared(), create_directory(), GitRepository::create_empty());
+    local.commit_file("file", "1");
+    local.run_git(&["tag", "v1__2"]);
+    let bundle_file = directory.path().join("source.bundle");
+    local.run_git(&["bundle", "create", bundle_file.to_str().unwrap(), "--all"]);
+    let mut bundle = std::fs::read(&bundle_file).unwrap();
+    let offset = bundle.windows(5).position(|bytes| bytes == b"v1__2").unwrap();
+    bundle[offset..][..5].copy_from_slice(b"v1..2");
+    std::fs::write(&bundle_file, bundle).unwrap();
+    let output =
+        expect_success(&mut create_import(&cluster, "dropped-ref/a --skip-invalid-refs", bundle_file));
+    assert_contains(&output, "skipped refs/tags/v1..2");
 }

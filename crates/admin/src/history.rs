@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use refquorum_types::RefName;
+use refquorum_types::{RefName, RepositoryName};
 use serde::{Deserialize, Serialize};
 
 use crate::client::Client;
@@ -30,8 +30,8 @@ pub struct HistoryArguments {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Change {
-    old_oid: Option<String>,
+pub(crate) struct Change {
+    pub old_oid: Option<String>,
     new_oid: Option<String>,
     unix_milliseconds: u64,
     token_id: Option<String>,
@@ -44,25 +44,35 @@ struct Page {
     next_cursor: Option<String>,
 }
 
-pub(crate) fn print_history(client: &Client, output: Output, arguments: &HistoryArguments) -> Result<()> {
-    let ref_name = utf8_percent_encode(arguments.ref_name.as_str(), NON_ALPHANUMERIC);
-    let path = format!("repos/{}/history/{ref_name}", arguments.repository.name);
-    let mut remaining_count = arguments.limit.map_or(usize::MAX, NonZeroUsize::get);
-    let mut cursor_parameter = Some(String::new());
+/// Passes up to `limit` changes of a ref to `visit_change`, newest first.
+pub(crate) fn read_history(
+    client: &Client,
+    name: &RepositoryName,
+    ref_name: &str,
+    limit: usize,
+    mut visit_change: impl FnMut(&Change) -> Result<()>,
+) -> Result<()> {
+    let path = format!("repos/{name}/history/{}", utf8_percent_encode(ref_name, NON_ALPHANUMERIC));
+    let (mut remaining_count, mut cursor_parameter) = (limit, Some(String::new()));
     while let Some(parameter) = cursor_parameter.filter(|_| remaining_count > 0) {
         let page: Page =
             client.get_json(&format!("{path}?limit={}{parameter}", remaining_count.min(PAGE_SIZE)))?;
-        for change in &page.changes {
-            let time = SystemTime::UNIX_EPOCH + Duration::from_millis(change.unix_milliseconds);
-            let time = humantime::format_rfc3339_millis(time);
-            let [old_oid, new_oid, token_id, subject] =
-                [&change.old_oid, &change.new_oid, &change.token_id, &change.subject]
-                    .map(|text| text.as_deref().unwrap_or("-"));
-            let suffix = if arguments.show_tokens { format!(" {token_id} {subject}") } else { String::new() };
-            output.print_result(change, format_args!("{time} {old_oid} {new_oid}{suffix}"))?;
-        }
+        page.changes.iter().try_for_each(&mut visit_change)?;
         remaining_count = remaining_count.saturating_sub(page.changes.len());
         cursor_parameter = page.next_cursor.map(|cursor| format!("&cursor={cursor}"));
     }
     Ok(())
+}
+
+pub(crate) fn print_history(client: &Client, output: Output, arguments: &HistoryArguments) -> Result<()> {
+    let limit = arguments.limit.map_or(usize::MAX, NonZeroUsize::get);
+    read_history(client, &arguments.repository.name, arguments.ref_name.as_str(), limit, |change| {
+        let time = SystemTime::UNIX_EPOCH + Duration::from_millis(change.unix_milliseconds);
+        let time = humantime::format_rfc3339_millis(time);
+        let [old_oid, new_oid, token_id, subject] =
+            [&change.old_oid, &change.new_oid, &change.token_id, &change.subject]
+                .map(|text| text.as_deref().unwrap_or("-"));
+        let suffix = if arguments.show_tokens { format!(" {token_id} {subject}") } else { String::new() };
+        output.print_result(change, format_args!("{time} {old_oid} {new_oid}{suffix}"))
+    })
 }

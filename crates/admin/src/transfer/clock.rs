@@ -9,18 +9,17 @@ use time::format_description::well_known::Rfc3339;
 
 use crate::client::Client;
 
-/// The local clock counts as correct within this difference. It exceeds the resolution of the cluster's time.
-const CLOCK_TOLERANCE: Duration = Duration::from_secs(5);
+/// Two clocks count as equal within this difference. It exceeds the resolution of the cluster's time.
+pub(super) const CLOCK_TOLERANCE: Duration = Duration::from_secs(5);
 
-/// Contains the true time if either clock is correct.
-pub(super) struct TimeInterval {
-    pub earliest: SystemTime,
-    pub latest: SystemTime,
-}
-
+/// The cluster's times when its response arrived at `measured_at`.
 pub(super) struct Clocks {
     /// Nodes of releases up to 0.6.0 report none.
     cluster_time: Option<SystemTime>,
+    /// The node has truncated `cluster_time` to this.
+    resolution: Duration,
+    /// Nodes of releases up to 0.7.0 report none, nor does a node that has not yet read three clocks.
+    confirmed_time: Option<SystemTime>,
     measured_at: Instant,
 }
 
@@ -29,30 +28,35 @@ impl Clocks {
         #[derive(Deserialize)]
         struct ClusterStatus {
             unix_time: Option<u64>,
+            unix_milliseconds: Option<u64>,
+            confirmed_unix_milliseconds: Option<u64>,
         }
-        let ClusterStatus { unix_time } =
-            client.get_json("cluster").context("cannot read the cluster's time")?;
-        let cluster_time = unix_time.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds));
-        let clocks = Self { cluster_time, measured_at: Instant::now() };
-        let TimeInterval { earliest, latest } = clocks.read_time();
-        if earliest != latest {
-            let seconds = (latest.duration_since(earliest)? + CLOCK_TOLERANCE).as_secs();
-            eprintln!("warning: the local clock differs from the cluster's by {seconds} s");
+        let status: ClusterStatus = client.get_json("cluster").context("cannot read the cluster's time")?;
+        let (cluster_time, resolution) = match status.unix_milliseconds {
+            Some(milliseconds) => (Some(Duration::from_millis(milliseconds)), Duration::from_millis(1)),
+            None => (status.unix_time.map(Duration::from_secs), Duration::from_secs(1)),
+        };
+        let cluster_time = cluster_time.map(|time| UNIX_EPOCH + time);
+        let confirmed_time =
+            status.confirmed_unix_milliseconds.map(|time| UNIX_EPOCH + Duration::from_millis(time));
+        let clocks = Self { cluster_time, resolution, confirmed_time, measured_at: Instant::now() };
+        let difference = cluster_time.map(|time| time.elapsed().unwrap_or_else(|error| error.duration()));
+        if let Some(difference) = difference.filter(|difference| *difference > CLOCK_TOLERANCE) {
+            eprintln!("warning: the local clock differs from the cluster's by {} s", difference.as_secs());
         }
         Ok(clocks)
     }
 
-    pub fn has_cluster_time(&self) -> bool {
-        self.cluster_time.is_some()
+    /// Returns the later of the local time and the cluster's.
+    pub fn read_latest_time(&self) -> SystemTime {
+        let cluster_time = self.cluster_time.map(|time| time + self.measured_at.elapsed());
+        let local_time = SystemTime::now();
+        cluster_time.filter(|time| *time > local_time).map_or(local_time, |time| time + self.resolution)
     }
 
-    pub fn read_time(&self) -> TimeInterval {
-        let local_time = SystemTime::now();
-        let cluster_time = self.cluster_time.map_or(local_time, |time| time + self.measured_at.elapsed());
-        TimeInterval {
-            earliest: local_time.min(cluster_time + CLOCK_TOLERANCE),
-            latest: local_time.max(cluster_time - CLOCK_TOLERANCE),
-        }
+    /// Returns a time that three clocks of the cluster have reached.
+    pub fn read_confirmed_time(&self) -> Option<SystemTime> {
+        self.confirmed_time.map(|time| time + self.measured_at.elapsed())
     }
 }
 

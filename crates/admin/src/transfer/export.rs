@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
@@ -55,6 +55,7 @@ pub(crate) fn export_repositories(
     let mut required_ids: HashSet<_> = listing.iter().map(|(_, id)| id.clone()).collect();
     // A diverged repository has no id. The first pass reports it.
     required_ids.remove("");
+    let listed_ids = required_ids.clone();
     let mut pending_ids: BTreeMap<_, _> = listing.into_iter().collect();
     selection.add_named_repositories(&mut pending_ids)?;
     // A rename between the listings of two shards does not change the id. Every shard reports a diverged repository.
@@ -69,8 +70,10 @@ pub(crate) fn export_repositories(
     _ = export_revocations(client, export_directory, &directory_lock, clocks);
     // The repository that was exported, or has failed, under each name.
     let (processed_ids, mut result) = (Mutex::new(HashMap::new()), Ok(()));
+    let former_ids = &Mutex::new(HashSet::new());
     let export_if_present = |(name, listed_id): &(RepositoryName, String), bar: &ProgressBar| {
-        let result = Export { client, arguments, clocks, name, bar }.export_repository(&directory_lock);
+        let result =
+            Export { client, arguments, clocks, name, bar, former_ids }.export_repository(&directory_lock);
         let result = if selection.names_repository(name) {
             result.map(Some)
         } else {
@@ -91,6 +94,8 @@ pub(crate) fn export_repositories(
         result =
             result.and(parallelism.process_repositories(output, &items, |(name, _)| name, export_if_present));
 
+        // Another shard may have exported such a repository before its rename, and only under the name that it has lost.
+        required_ids.extend(former_ids.lock().drain().filter(|id| listed_ids.contains(id)));
         let covered_ids: HashSet<_> = processed_ids.lock().values().cloned().collect();
         if required_ids.is_subset(&covered_ids) {
             break;
@@ -98,10 +103,19 @@ pub(crate) fn export_repositories(
         let listing = selection.list_owned_ids(client)?.into_iter();
         pending_ids =
             listing.filter(|(_, id)| required_ids.contains(id) && !covered_ids.contains(id)).collect();
+        pending_ids.retain(|name, id| {
+            shard.contains_key(id) || !is_newest_id(&GenerationStore::new(export_directory, name), id)
+        });
         let Some((name, _)) = pending_ids.first_key_value() else { break };
         ensure!(listing_count < MAX_LISTING_COUNT, "{name} has no export, because it is renamed repeatedly");
     }
     result.and(export_revocations(client, export_directory, &directory_lock, clocks))
+}
+
+/// Returns false for an unreadable generation, so that the repository is exported.
+fn is_newest_id(store: &GenerationStore, id: &str) -> bool {
+    let read_id = || store.read_generation(store.list_numbers().ok()?.pop()?).ok()?.manifest.id;
+    read_id().is_some_and(|newest_id| newest_id == id)
 }
 
 /// The newest generation of a name. Its whole chain has valid checksums.
@@ -154,6 +168,8 @@ struct Export<'a> {
     clocks: &'a Clocks,
     name: &'a RepositoryName,
     bar: &'a ProgressBar,
+    /// Receives the ids that have a generation under `name`, if there are other shards.
+    former_ids: &'a Mutex<HashSet<String>>,
 }
 
 impl Export<'_> {
@@ -162,6 +178,11 @@ impl Export<'_> {
         let store = GenerationStore::new(&self.arguments.export_directory, self.name);
         let writer = store.lock_store(directory_lock, self.bar)?;
         writer.migrate_legacy_export().context("cannot move the files of an earlier release")?;
+        if self.arguments.shard.has_siblings() {
+            let read_id = |number| store.read_generation(number).ok()?.manifest.id;
+            let ids: HashSet<_> = store.list_numbers()?.into_iter().filter_map(read_id).collect();
+            self.former_ids.lock().extend(ids);
+        }
         let (newest_name, previous) = (store.read_recorded_name(), self.read_previous_export(&store)?);
         // The requests of an attempt use a token that is bound to one repository, so a rename cannot mix two.
         let export_from_url = |url: &str| {
@@ -280,7 +301,7 @@ impl Export<'_> {
                     .verify_objects(refs, parent.is_none())?;
             }
             let ref_changes = Some(write_ref_changes(directory, parent_refs, refs)?);
-            let time = self.clocks.read_time();
+            let parent_generation = parent.map(|parent| parent.chain.get_last());
             let manifest = Manifest {
                 format_version: FORMAT_VERSION,
                 name: Some(self.name.to_string()),
@@ -288,9 +309,10 @@ impl Export<'_> {
                 settings: description.settings.clone(),
                 recorded_settings: RecordedSettings::from_description(description),
                 erasure_version: description.erasure_version.clone(),
-                completed_at: time.latest,
-                earliest_completed_at: time.earliest,
-                parent: parent.map(|parent| parent.chain.get_last().number),
+                completed_at: self.clocks.read_latest_time(),
+                earliest_completed_at: self.clocks.read_confirmed_time().unwrap_or(UNIX_EPOCH),
+                parent: parent_generation.map(|parent| parent.number),
+                parent_xxh3_128: parent_generation.and_then(|parent| parent.manifest_xxh3_128.clone()),
                 has_predecessor: !writer.store.list_numbers()?.is_empty(),
                 ref_changes,
                 all_refs_xxh3_128: Some(compute_refs_checksum(refs)),

@@ -1,13 +1,21 @@
-//! Selects the refs of `repo import --fast-forward`, which discards no commit.
+//! Selects the refs of `repo import --fast-forward`, which discards no push.
 
+use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
 use indicatif::ProgressBar;
 
 use super::git::GitCommand;
+use super::import::Import;
 use super::upload::{has_directory_conflict, is_staging_ref};
-use crate::client::RefMap;
+use crate::client::{RefMap, RepositoryDescription};
+use crate::history::read_history;
+
+/// The `erasure_version` of a repository that has had no erasure.
+const INITIAL_ERASURE_VERSION: &str = "0-0";
+/// The concurrent requests for the histories of one repository's refs.
+const HISTORY_READER_COUNT: usize = 8;
 
 /// Returns `source_refs`, whose objects are in `clone`, and the `remote_refs` that the source lacks.
 /// Fails if that needs a forced update or a deletion.
@@ -34,6 +42,51 @@ pub(super) fn merge_refs(
         }
     }
     Ok(merged_refs)
+}
+
+/// Fails if the fast-forward of `remote_refs` to `source_refs` would undo a deletion or a forced update.
+pub(super) fn check_no_reverted_push(
+    import: &Import,
+    description: &RepositoryDescription,
+    clone: &Path,
+    remote_refs: &RefMap,
+    source_refs: &RefMap,
+) -> Result<()> {
+    let updates: Vec<_> =
+        source_refs.iter().filter(|(name, oid)| remote_refs.get(*name) != Some(oid)).collect();
+    let Some((first_name, _)) = updates.first() else { return Ok(()) };
+    ensure!(
+        description.erasure_version.as_deref().is_none_or(|version| version == INITIAL_ERASURE_VERSION),
+        "an erasure has purged the ref history, so the update of {first_name} may restore erased commits: use `git push`"
+    );
+    let check_update = |&(name, new_oid): &(&String, &String)| {
+        let mut lost_oids = HashSet::new();
+        read_history(import.client, import.name, name, usize::MAX, |change| {
+            lost_oids.extend(change.old_oid.clone());
+            Ok(())
+        })?;
+        if lost_oids.is_empty() {
+            return Ok(());
+        }
+        let Some(old_oid) = remote_refs.get(name) else {
+            bail!(
+                "{name} was deleted in the repository: delete it in the source too, or create it with `git push`"
+            )
+        };
+        let command = GitCommand::new("rev-list", &[new_oid, &format!("^{old_oid}")]).with_repository(clone);
+        if let Some(oid) = command.read_text(import.bar)?.lines().find(|oid| lost_oids.contains(*oid)) {
+            bail!(
+                "a forced update has removed {oid} from {name}: reset it in the source too, or update it with `git push`"
+            );
+        }
+        Ok(())
+    };
+    std::thread::scope(|scope| {
+        let readers: Vec<_> = (updates.chunks(updates.len().div_ceil(HISTORY_READER_COUNT)))
+            .map(|chunk| scope.spawn(|| chunk.iter().try_for_each(check_update)))
+            .collect();
+        readers.into_iter().try_for_each(|reader| reader.join().expect("a reader panicked"))
+    })
 }
 
 /// Returns false unless `clone` has both oids as commits.

@@ -4,15 +4,15 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Seek, Write};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use refquorum_config::read_text;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::bundle::{parse_ref_line, read_bundle_header};
-use super::clock::rfc3339;
+use super::checked_json::{CheckedJson, format_checked_json};
+use super::clock::{CLOCK_TOLERANCE, rfc3339};
 use super::recorded_settings::RecordedSettings;
 use crate::client::{RefMap, RepositorySettings};
 
@@ -117,11 +117,14 @@ pub(super) struct Manifest {
     /// By the later of the exporting machine's clock and the cluster's.
     #[serde(with = "rfc3339")]
     pub completed_at: SystemTime,
-    /// By the earlier of the two.
+    /// See [`Generation::get_confirmed_time`]. The Unix epoch stands for none.
     #[serde(with = "rfc3339")]
     pub earliest_completed_at: SystemTime,
     /// The number of the generation that this one extends. `None` starts a chain.
     pub parent: Option<u64>,
+    /// The checksum of the parent's manifest file. Release 0.7.0 wrote none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub parent_xxh3_128: Option<String>,
     /// Whether the name had an earlier generation, in any chain, when this one was added.
     pub has_predecessor: bool,
     /// `None` for an export of a release up to 0.6.0, whose bundle has all refs in its header.
@@ -134,7 +137,7 @@ pub(super) struct Manifest {
 
 impl Manifest {
     pub fn write_file(&self, directory: &Path) -> Result<()> {
-        let text = serde_json::to_string(self)? + "\n";
+        let text = format_checked_json(self)?;
         Ok(File::create_new(directory.join(MANIFEST_FILE))?.write_all(text.as_bytes())?)
     }
 }
@@ -158,6 +161,10 @@ pub(super) struct Generation {
     pub number: u64,
     pub directory: PathBuf,
     pub manifest: Manifest,
+    /// `None` for an export of a release up to 0.6.0, which has no manifest file.
+    pub manifest_xxh3_128: Option<String>,
+    /// False for the releases up to 0.7.0.
+    pub has_checksum: bool,
     /// An interrupted export of a release up to 0.6.0 leaves the bundle of another state, with unknown objects.
     pub has_unlisted_bundle: bool,
 }
@@ -165,15 +172,49 @@ pub(super) struct Generation {
 impl Generation {
     pub fn read_directory(number: u64, directory: PathBuf) -> Result<Self> {
         let path = directory.join(MANIFEST_FILE);
-        let manifest: Manifest = serde_json::from_str(&read_text(&path)?)
-            .with_context(|| format!("invalid file {}", path.display()))?;
+        let CheckedJson::<Manifest> { value: manifest, has_checksum, text_xxh3_128 } =
+            CheckedJson::read_file(&path)?;
         let version = manifest.format_version;
         ensure!(
             version == FORMAT_VERSION,
             "{} has format_version={version}, expected {FORMAT_VERSION}",
             path.display()
         );
-        Ok(Self { number, directory, manifest, has_unlisted_bundle: false })
+        ensure!(
+            manifest.parent.is_none_or(|parent| Some(parent) == number.checked_sub(1)),
+            "{} has parent={}, expected null or the previous number",
+            path.display(),
+            manifest.parent.unwrap_or_default()
+        );
+        let manifest_xxh3_128 = Some(text_xxh3_128);
+        Ok(Self { number, directory, manifest, manifest_xxh3_128, has_checksum, has_unlisted_bundle: false })
+    }
+
+    /// Returns a time that three clocks of the cluster had reached when the generation was complete. Release 0.7.0 may
+    /// have stored the time of one clock.
+    pub fn get_confirmed_time(&self) -> Option<SystemTime> {
+        Some(self.manifest.earliest_completed_at).filter(|time| self.has_checksum && *time > UNIX_EPOCH)
+    }
+
+    /// Fails if the clocks of the export have disagreed about that.
+    pub fn is_complete_at(&self, time: SystemTime) -> Result<bool> {
+        let Manifest { earliest_completed_at, completed_at, .. } = self.manifest;
+        let uncertain_times = if self.has_checksum {
+            let confirmed_time = self.get_confirmed_time();
+            confirmed_time
+                .filter(|time| *time + CLOCK_TOLERANCE < completed_at)
+                .map(|time| time..completed_at)
+        } else {
+            // Release 0.7.0 truncated the cluster's time to seconds, and subtracted the tolerance.
+            (earliest_completed_at < completed_at)
+                .then(|| earliest_completed_at..completed_at + CLOCK_TOLERANCE + Duration::from_secs(1))
+        };
+        ensure!(
+            uncertain_times.is_none_or(|range| !range.contains(&time)),
+            "the clocks of its export date generation {} both before and after --at: pass --generation instead",
+            self.number
+        );
+        Ok(completed_at <= time)
     }
 
     /// Returns an oid or `DELETED_VALUE` for each ref that differs from the parent.

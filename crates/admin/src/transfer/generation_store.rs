@@ -4,19 +4,29 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use refquorum_config::TEMPORARY_FILE_PREFIX;
 use refquorum_types::RepositoryName;
 
 use super::export_locks::{DirectoryLock, ItemLock, create_shared_directory};
 use super::generation::{Chain, Generation, MANIFEST_FILE};
+use super::is_path_present;
 use super::legacy_export::LegacyExport;
 use crate::bulk::Selector;
 
 /// No repository name has an `@`.
 const DIRECTORY_SUFFIX: &str = "@generations";
+/// A manifest that was modified later than this after its `completed_at` is a copy without the original times.
+const MAX_MANIFEST_WRITE_DELAY: Duration = Duration::from_mins(1);
+
+fn read_modification_time(path: &Path) -> Result<SystemTime> {
+    fs::metadata(path)
+        .and_then(|metadata| metadata.modified())
+        .with_context(|| format!("cannot read {}", path.display()))
+}
 
 fn sync_path(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
@@ -27,16 +37,23 @@ fn format_number(number: u64) -> String {
     format!("{number:08}")
 }
 
-/// Returns the sorted names in the paths of an export directory.
-fn list_path_names(export_directory: &Path) -> io::Result<Vec<RepositoryName>> {
+/// Returns the sorted names in the paths of an export directory. Reads only the owners of `selectors`, if there are any.
+fn list_path_names(export_directory: &Path, selectors: &[Selector]) -> Result<Vec<RepositoryName>> {
     let mut names = Vec::new();
     for owner in fs::read_dir(export_directory)? {
         let owner = owner?;
         let owner_name = owner.file_name().to_string_lossy().into_owned();
-        if !RepositoryName::is_valid_owner(&owner_name) || !owner.path().is_dir() {
+        let has_owner = |selector: &Selector| {
+            selector.as_str().split('/').next().is_some_and(|owner| owner.eq_ignore_ascii_case(&owner_name))
+        };
+        let describe_error = || format!("cannot read its entry {owner_name}");
+        if !RepositoryName::is_valid_owner(&owner_name)
+            || !(selectors.is_empty() || selectors.iter().any(has_owner))
+            || !fs::metadata(owner.path()).with_context(describe_error)?.is_dir()
+        {
             continue;
         }
-        for file in fs::read_dir(owner.path())? {
+        for file in fs::read_dir(owner.path()).with_context(describe_error)? {
             let path = format!("{owner_name}/{}", file?.file_name().to_string_lossy());
             let stem =
                 [DIRECTORY_SUFFIX, ".json", ".bundle"].iter().find_map(|suffix| path.strip_suffix(suffix));
@@ -60,10 +77,10 @@ pub(super) fn list_exported_names(
     selectors: &[Selector],
 ) -> Result<Vec<ExportedName>> {
     let directory_name = export_directory.display();
-    let path_names =
-        list_path_names(export_directory).with_context(|| format!("cannot read {directory_name}"))?;
+    let path_names = list_path_names(export_directory, selectors)
+        .with_context(|| format!("cannot read {directory_name}"))?;
     ensure!(
-        !path_names.is_empty(),
+        !path_names.is_empty() || !selectors.is_empty(),
         "{directory_name} has no file OWNER/NAME.json and no OWNER/NAME{DIRECTORY_SUFFIX}"
     );
     let read_name = |path_name| ExportedName {
@@ -109,10 +126,11 @@ impl<'a> GenerationStore<'a> {
     }
 
     fn list_directory_numbers(&self) -> Result<Vec<u64>> {
-        let entries = match fs::read_dir(&self.directory) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-            result => result.with_context(|| format!("cannot read {}", self.directory.display()))?,
-        };
+        if !is_path_present(&self.directory)? {
+            return Ok(Vec::new());
+        }
+        let entries = fs::read_dir(&self.directory)
+            .with_context(|| format!("cannot read {}", self.directory.display()))?;
         let mut numbers = Vec::new();
         for entry in entries {
             let file_name = entry?.file_name().to_string_lossy().into_owned();
@@ -130,11 +148,67 @@ impl<'a> GenerationStore<'a> {
         if !has_metadata && !legacy_export.has_bundle()? {
             return Ok(None);
         }
-        Ok(match self.list_directory_numbers()?.last() {
-            // An interrupted move leaves a bundle without metadata.
-            Some(number) => has_metadata.then_some(number + 1),
-            None => Some(0),
-        })
+        let numbers = self.list_directory_numbers()?;
+        let Some(&newest_number) = numbers.last() else { return Ok(Some(0)) };
+        // An interrupted move of release 0.7.0 leaves a bundle without metadata.
+        if !has_metadata {
+            return Ok(None);
+        }
+        // A copy of the directory that deletes no file keeps the files from before their move.
+        let metadata_file = legacy_export.get_path("json");
+        match (
+            self.is_legacy_export_migrated(&numbers)?,
+            self.is_modified_after(&metadata_file, newest_number)?,
+        ) {
+            (true, false) => Ok(None),
+            (false, true) => Ok(Some(newest_number + 1)),
+            _ => bail!(
+                "cannot tell whether {} is older than generation {newest_number}: move it and its bundle to another \
+                 export directory",
+                metadata_file.display()
+            ),
+        }
+    }
+
+    /// Returns whether one of `numbers` has the metadata of the earlier release, which includes its bundle's checksum.
+    fn is_legacy_export_migrated(&self, numbers: &[u64]) -> Result<bool> {
+        let read_metadata = |export: &LegacyExport| {
+            let path = export.get_path("json");
+            fs::read(&path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        let metadata = read_metadata(&self.get_legacy_export())?;
+        for directory in numbers.iter().map(|number| self.get_generation_directory(*number)) {
+            let migrated_export = LegacyExport::from_generation_directory(&directory);
+            if migrated_export.has_metadata()? && read_metadata(&migrated_export)? == metadata {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether the modification times prove that `path` was written after the directory of `number`.
+    fn is_modified_after(&self, path: &Path, number: u64) -> Result<bool> {
+        let directory = self.get_generation_directory(number);
+        let migrated_export = LegacyExport::from_generation_directory(&directory);
+        if migrated_export.has_metadata()? {
+            return Ok(
+                read_modification_time(path)? > read_modification_time(&migrated_export.get_path("json"))?
+            );
+        }
+        let manifest_time = read_modification_time(&directory.join(MANIFEST_FILE))?;
+        let completed_at = Generation::read_directory(number, directory)?.manifest.completed_at;
+        Ok(manifest_time <= completed_at + MAX_MANIFEST_WRITE_DELAY
+            && read_modification_time(path)? > manifest_time)
+    }
+
+    /// Returns whether a release from 0.7.0 on has written a generation.
+    pub fn has_manifest(&self) -> Result<bool> {
+        for number in self.list_directory_numbers()? {
+            if is_path_present(&self.get_generation_directory(number).join(MANIFEST_FILE))? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the numbers of all generations in ascending order.
@@ -157,17 +231,19 @@ impl<'a> GenerationStore<'a> {
         }
     }
 
+    /// Verifies each manifest, and its link to its parent.
     pub fn read_chain(&self, last_number: u64) -> Result<Chain> {
-        let (mut generations, mut next_number) = (Vec::new(), Some(last_number));
-        while let Some(number) = next_number {
-            let generation = self.read_generation(number)?;
-            next_number = generation.manifest.parent;
+        let mut generations = vec![self.read_generation(last_number)?];
+        while let Some(child) = generations.last()
+            && let Some(number) = child.manifest.parent
+        {
+            let (parent, expected) = (self.read_generation(number)?, &child.manifest.parent_xxh3_128);
             ensure!(
-                next_number < Some(number),
-                "the parent of {} does not precede it",
-                generation.directory.display()
+                expected.is_none() || *expected == parent.manifest_xxh3_128,
+                "the manifest of generation {number} differs from parent_xxh3_128 of {}",
+                child.directory.display()
             );
-            generations.push(generation);
+            generations.push(parent);
         }
         generations.reverse();
         Ok(Chain(generations))
@@ -194,7 +270,7 @@ impl<'a> GenerationStore<'a> {
             result => result.with_context(|| format!("cannot remove {}", staging_directory.display()))?,
         }
         // A killed writer may not have synced its last rename, on which this one relies.
-        if self.directory.try_exists()? {
+        if is_path_present(&self.directory)? {
             sync_path(&self.directory)?;
         }
         Ok(StoreWriter { store: self, staging_directory, _lock })
@@ -215,13 +291,25 @@ impl StoreWriter<'_> {
         let legacy_export = self.store.get_legacy_export();
         if let Some(number) = self.store.find_legacy_number()? {
             self.publish_directory(number, |directory| {
-                Ok(legacy_export.duplicate_files(&LegacyExport::from_generation_directory(directory))?)
+                legacy_export.duplicate_files(&LegacyExport::from_generation_directory(directory))
             })?;
         }
-        // Every export completes an interrupted move first, so files beside a later generation are not its remains.
-        let newest_number = self.store.list_directory_numbers()?.pop();
-        let is_native = |number| self.store.get_generation_directory(number).join(MANIFEST_FILE).exists();
-        if !newest_number.is_none_or(is_native) {
+        self.remove_migrated_files()
+    }
+
+    /// Removes the files of an earlier release that a generation has too. They would outlast its pruning.
+    pub fn remove_migrated_files(&self) -> Result<()> {
+        let legacy_export = self.store.get_legacy_export();
+        let Some(newest_number) = self.store.list_directory_numbers()?.pop() else { return Ok(()) };
+        let is_migrated = match legacy_export.has_metadata()? {
+            true => self.store.find_legacy_number()?.is_none(),
+            // Every export completes an interrupted move first, so files beside a later generation are not its remains.
+            false => {
+                LegacyExport::from_generation_directory(&self.store.get_generation_directory(newest_number))
+                    .has_metadata()?
+            }
+        };
+        if is_migrated {
             legacy_export.remove_files()?;
         }
         Ok(())

@@ -9,7 +9,7 @@ use std::process::{Command, Output, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
-use refquorum_types::{MAX_REF_NAME_DEPTH, RefName};
+use refquorum_types::RefName;
 
 use super::source::Source;
 use crate::client::RefMap;
@@ -308,5 +308,5 @@ pub(super) fn list_source(source: &Source, bar: &ProgressBar) -> Result<(RefList
 }
 
 fn is_creatable(name: &RefName) -> bool {
-    name.check_clonable().is_ok() && name.as_str().split('/').count() <= MAX_REF_NAME_DEPTH
+    name.check_clonable().is_ok() && name.check_depth().is_ok()
 }

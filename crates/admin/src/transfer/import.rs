@@ -8,16 +8,16 @@ use refquorum_config::read_text;
 use refquorum_types::RepositoryName;
 use serde_json::json;
 
-use super::TransferArguments;
-use super::fast_forward::merge_refs;
+use super::fast_forward::{check_no_reverted_push, merge_refs};
 use super::fsck::describe_fsck_findings;
 use super::git::{GitCommand, Head, RefListing, UNKNOWN_BRANCH, list_source, list_source_refs};
-use super::marker::{TransferMarker, check_transfer_finished};
+use super::marker::{TransferKind, TransferMarker, check_transfer_finished};
 use super::omissions::{describe_lfs_omission, describe_ref_omissions};
 use super::push::{ObjectSource, Push, is_fsck_rejection, is_push_retryable};
 use super::recorded_settings::RecordedSettings;
 use super::source::{Source, parse_source_list};
 use super::upload::{Upload, is_staging_ref};
+use super::{TransferArguments, is_path_present, version_6};
 use crate::bulk::Outcome;
 use crate::client::{Client, RefMap, RepositorySettings};
 use crate::output::Output;
@@ -61,7 +61,7 @@ pub(super) struct Import<'a> {
     pub bar: &'a ProgressBar,
     /// The settings that the repository gets after its refs. `None` leaves them unchanged.
     pub recorded_settings: Option<&'a RecordedSettings>,
-    pub allows_fast_forwards: bool,
+    pub kind: TransferKind,
 }
 
 pub(crate) fn import_repositories(
@@ -87,7 +87,7 @@ pub(crate) fn import_repositories(
                 destination,
                 bar,
                 recorded_settings: None,
-                allows_fast_forwards: arguments.fast_forward,
+                kind: if arguments.fast_forward { TransferKind::FastForward } else { TransferKind::Import },
             }
             .import_source(source)
         },
@@ -109,11 +109,18 @@ impl Import<'_> {
         let directory = self.destination.transfer.create_clone_directory()?;
         let clone = directory.path();
         self.clone_source(source, clone)?;
-        ensure!(!clone.join("shallow").exists(), "the source is shallow: run `git fetch --unshallow` in it");
-        let listing = RefListing {
+        ensure!(
+            !is_path_present(&clone.join("shallow"))?,
+            "the source is shallow: run `git fetch --unshallow` in it"
+        );
+        let mut listing = RefListing {
             symbolic_targets: source_listing.symbolic_targets,
             ..list_source_refs(&Source::from_path(clone)?, self.bar)?
         };
+        // The clone lacks the names that Git itself rejects.
+        listing.invalid_names.extend(source_listing.invalid_names);
+        listing.invalid_names.sort();
+        listing.invalid_names.dedup();
         self.check_ref_names(&listing)?;
         let settings = self.read_settings(clone, default_branch, &listing.refs)?;
         let mut omissions = describe_ref_omissions(&listing, &head, &settings.default_branch);
@@ -162,12 +169,14 @@ impl Import<'_> {
         settings: &RepositorySettings,
         refs: &RefMap,
     ) -> Result<Outcome> {
-        let Self { client, name, bar, recorded_settings, .. } = *self;
+        let Self { client, name, bar, recorded_settings, kind, .. } = *self;
+        let is_fast_forward = kind == TransferKind::FastForward;
         let marker = TransferMarker {
             client,
             name,
             settings,
             recorded_settings,
+            kind,
             overwrite: self.destination.overwrite,
         };
         let is_created = self.prepare_destination(&marker)?;
@@ -177,16 +186,25 @@ impl Import<'_> {
             let target_refs = &self.select_target_refs(source, &remote_refs, refs)?;
             kept_names = target_refs.keys().filter(|name| !refs.contains_key(*name)).cloned().collect();
             let description = marker.read_description()?;
-            // A partial fast-forward discards nothing. A concurrent push can make every repetition fail, which would
-            // leave the mark, and so stop the exports.
-            if remote_refs != *target_refs && (remote_refs.is_empty() || !self.allows_fast_forwards) {
+            if is_fast_forward && !is_created {
+                check_no_reverted_push(self, &description, source.prepare_clone(bar)?, &remote_refs, refs)?;
+            }
+            // A concurrent push can make every repetition of a fast-forward fail, which would leave a mark, and so stop
+            // the exports.
+            let is_atomic =
+                is_fast_forward && !remote_refs.is_empty() && check_transfer_finished(&description).is_ok();
+            if remote_refs != *target_refs && !is_atomic {
                 marker.mark_repository(&description, remote_refs.is_empty())?;
             }
             has_changed |= remote_refs != *target_refs || description.settings != *settings;
             let remote_default_branch = description.settings.default_branch;
             let default_branch = marker.select_upload_branch(&remote_default_branch);
             let push = Push { client, url, name, object_format: settings.object_format, source, bar };
-            Upload { push, remote_refs, remote_default_branch }.upload_refs(target_refs, default_branch)
+            let mut upload = Upload { push, remote_refs, remote_default_branch };
+            match is_atomic {
+                true => upload.upload_refs_atomically(target_refs),
+                false => upload.upload_refs(target_refs, default_branch),
+            }
         };
         let result = match client.run_with_failover(is_push_retryable, &mut upload_refs) {
             // The setting adds checks to each later push, so only a repository that needs it gets it.
@@ -201,9 +219,7 @@ impl Import<'_> {
             false => error,
         })?;
         // After a fast-forward, clients may already have pushed again.
-        if !self.allows_fast_forwards
-            && let Some(name) = find_difference(refs, &client.list_refs(name)?)
-        {
+        if !is_fast_forward && let Some(name) = find_difference(refs, &client.list_refs(name)?) {
             bail!("{name} differs from the source after the push");
         }
         has_changed |= marker.finish_transfer()?;
@@ -243,6 +259,13 @@ impl Import<'_> {
         let Some(description) = self.client.find_description(self.name)? else {
             return marker.create_marked_repository().map(|()| true);
         };
+        marker.check_no_restore(&description)?;
+        // An import and a restore set the same marker branch.
+        ensure!(
+            self.kind != TransferKind::FastForward
+                || version_6::find_marker_branch(&description.settings.default_branch).is_none(),
+            "an import or restore of this repository has not finished: repeat that command, without --fast-forward"
+        );
         let (existing, settings) = (description.settings, marker.settings);
         ensure!(
             existing.object_format == settings.object_format,
@@ -267,7 +290,7 @@ impl Import<'_> {
         remote_refs: &RefMap,
         source_refs: &RefMap,
     ) -> Result<RefMap> {
-        if self.allows_fast_forwards {
+        if self.kind == TransferKind::FastForward {
             return merge_refs(source.prepare_clone(self.bar)?, remote_refs, source_refs, self.bar);
         }
         if let Some(name) = find_difference(remote_refs, source_refs).filter(|_| !self.destination.overwrite)

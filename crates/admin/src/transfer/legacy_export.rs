@@ -3,7 +3,6 @@
 //! An interrupted export may have left `STEM.bundle.new`. The checksum in `STEM.json` tells which bundle is valid.
 
 use std::fs::{self, File};
-use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -11,6 +10,7 @@ use refquorum_config::read_text;
 use serde::Deserialize;
 
 use super::generation::{FORMAT_VERSION, FileEntry, Generation, Manifest};
+use super::is_path_present;
 use super::recorded_settings::RecordedSettings;
 use crate::client::RepositorySettings;
 
@@ -18,7 +18,7 @@ use crate::client::RepositorySettings;
 pub(super) const REPLACED_DIRECTORY: &str = "@replaced";
 /// The stem of the files after their move into a generation.
 const MIGRATED_STEM: &str = "export";
-/// In the order of removal. Without the first file, the others are no export.
+/// The first file is removed last, because only it shows that the others belong to a generation.
 const EXTENSIONS: [&str; 3] = ["json", "bundle", "bundle.new"];
 
 /// Releases before 0.3.0 wrote none of the optional fields.
@@ -44,16 +44,16 @@ impl<'a> LegacyExport<'a> {
         Self { directory, stem: MIGRATED_STEM }
     }
 
-    fn get_path(&self, extension: &str) -> PathBuf {
+    pub fn get_path(&self, extension: &str) -> PathBuf {
         self.directory.join(format!("{}.{extension}", self.stem))
     }
 
-    pub fn has_metadata(&self) -> io::Result<bool> {
-        self.get_path("json").try_exists()
+    pub fn has_metadata(&self) -> Result<bool> {
+        is_path_present(&self.get_path("json"))
     }
 
-    pub fn has_bundle(&self) -> io::Result<bool> {
-        self.get_path("bundle").try_exists()
+    pub fn has_bundle(&self) -> Result<bool> {
+        is_path_present(&self.get_path("bundle"))
     }
 
     /// The modification time of `STEM.json` dates the generation.
@@ -82,22 +82,31 @@ impl<'a> LegacyExport<'a> {
             completed_at,
             earliest_completed_at: completed_at,
             parent: None,
+            parent_xxh3_128: None,
             has_predecessor: number > 0,
             ref_changes: None,
             all_refs_xxh3_128: None,
             bundles: has_bundle.then_some(bundle).into_iter().collect(),
         };
         let bundle_count =
-            usize::from(self.has_bundle()?) + usize::from(self.get_path("bundle.new").try_exists()?);
+            usize::from(self.has_bundle()?) + usize::from(is_path_present(&self.get_path("bundle.new"))?);
         let has_unlisted_bundle = bundle_count > manifest.bundles.len();
-        Ok(Generation { number, directory: self.directory.into(), manifest, has_unlisted_bundle })
+        let directory = self.directory.into();
+        Ok(Generation {
+            number,
+            directory,
+            manifest,
+            manifest_xxh3_128: None,
+            has_checksum: false,
+            has_unlisted_bundle,
+        })
     }
 
     /// Gives `target` the same files, even if they are damaged. Some backup file systems have no hard links.
-    pub fn duplicate_files(&self, target: &LegacyExport) -> io::Result<()> {
+    pub fn duplicate_files(&self, target: &LegacyExport) -> Result<()> {
         for extension in EXTENSIONS {
             let (source, target) = (self.get_path(extension), target.get_path(extension));
-            if source.try_exists()? && fs::hard_link(source.canonicalize()?, &target).is_err() {
+            if is_path_present(&source)? && fs::hard_link(source.canonicalize()?, &target).is_err() {
                 fs::copy(&source, &target)?;
                 File::open(&target)?.set_modified(fs::metadata(&source)?.modified()?)?;
             }
@@ -105,9 +114,9 @@ impl<'a> LegacyExport<'a> {
         Ok(())
     }
 
-    pub fn remove_files(&self) -> io::Result<()> {
-        for path in EXTENSIONS.map(|extension| self.get_path(extension)) {
-            if path.try_exists()? {
+    pub fn remove_files(&self) -> Result<()> {
+        for path in EXTENSIONS.iter().rev().map(|extension| self.get_path(extension)) {
+            if is_path_present(&path)? {
                 fs::remove_file(path)?;
                 File::open(self.directory)?.sync_all()?;
             }

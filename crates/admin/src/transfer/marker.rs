@@ -18,6 +18,13 @@ pub(super) fn check_transfer_finished(description: &RepositoryDescription) -> Re
     version_6::check_no_marker(description)
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum TransferKind {
+    Import,
+    FastForward,
+    Restore,
+}
+
 pub(super) struct TransferMarker<'a> {
     pub client: &'a Client,
     pub name: &'a RepositoryName,
@@ -25,12 +32,25 @@ pub(super) struct TransferMarker<'a> {
     pub settings: &'a RepositorySettings,
     /// The other settings of the source, if that records any.
     pub recorded_settings: Option<&'a RecordedSettings>,
+    pub kind: TransferKind,
     pub overwrite: bool,
 }
 
 impl<'a> TransferMarker<'a> {
     pub fn read_description(&self) -> Result<RepositoryDescription> {
         self.client.get_json(&format!("repos/{}", self.name))
+    }
+
+    /// An import completes no restore, because its source lacks the settings, and possibly refs. With `--overwrite`, it
+    /// replaces the repository on purpose.
+    pub fn check_no_restore(&self, description: &RepositoryDescription) -> Result<()> {
+        let is_restoring = description.transfer_state == Some(TransferState::Restoring)
+            || version_6::has_marker_limit(description);
+        ensure!(
+            self.kind == TransferKind::Restore || self.overwrite || !is_restoring,
+            "a restore of this repository has not finished: repeat that command, or run `repo update --clear-transfer-state`"
+        );
+        Ok(())
     }
 
     /// The cluster would strip a prefix `refs/heads/` of the short name.
@@ -44,7 +64,7 @@ impl<'a> TransferMarker<'a> {
     }
 
     pub fn create_marked_repository(&self) -> Result<()> {
-        let state = if self.recorded_settings.is_some() {
+        let state = if self.kind == TransferKind::Restore {
             TransferState::Restoring
         } else {
             TransferState::Importing
@@ -68,6 +88,13 @@ impl<'a> TransferMarker<'a> {
             _ if self.overwrite && self.recorded_settings.is_some() => {
                 json!({"transfer_state": TransferState::Restoring, "max_stored_size": null})
             }
+            // This state lets a repetition change the settings, which needs --overwrite if they differ.
+            None | Some(TransferState::Importing)
+                if self.kind == TransferKind::Restore
+                    && self.recorded_settings.is_none_or(|recorded| recorded.is_restored(description)) =>
+            {
+                json!({"transfer_state": TransferState::Restoring})
+            }
             None => json!({"transfer_state": TransferState::Importing}),
             Some(_) => return Ok(()),
         };
@@ -82,6 +109,7 @@ impl<'a> TransferMarker<'a> {
     /// Atomically sets the remaining settings and removes the mark. Returns whether that has changed anything.
     pub fn finish_transfer(&self) -> Result<bool> {
         let (description, mut request) = (self.read_description()?, Map::new());
+        self.check_no_restore(&description)?;
         let (recorded_limit, recorded_rules, needs_fsck_errors) = match self.recorded_settings {
             Some(RecordedSettings { max_stored_size, write_rules, allow_fsck_errors }) => (
                 Some(*max_stored_size),

@@ -2,6 +2,7 @@
 
 mod bundle;
 mod chain_objects;
+mod checked_json;
 mod clock;
 pub(crate) mod export;
 mod export_locks;
@@ -25,12 +26,22 @@ mod source;
 mod upload;
 mod version_6;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use anyhow::{Context, Result};
 use tempfile::TempDir;
 
 use crate::bulk::Parallelism;
+
+/// Returns false only if the directory has no such entry. A symbolic link without a target is an error.
+fn is_path_present(path: &Path) -> Result<bool> {
+    let result = match fs::symlink_metadata(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
+        result => result.and_then(|_| fs::metadata(path)),
+    };
+    result.map(|_| true).with_context(|| format!("cannot read {}", path.display()))
+}
 
 #[derive(clap::Args)]
 struct TransferArguments {

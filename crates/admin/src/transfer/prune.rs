@@ -45,6 +45,7 @@ pub(crate) fn prune_exports(
         let numbers = store.list_numbers()?;
         let removable_numbers = select_removable_numbers(&store, &numbers, *retention, confirmed_time)
             .context("no generation is deleted")?;
+        writer.remove_migrated_files()?;
         removable_numbers.iter().rev().try_for_each(|number| writer.remove_generation(*number))?;
         let status = if removable_numbers.is_empty() { "unchanged" } else { "pruned" };
         Ok(Outcome::from_success(
@@ -55,16 +56,15 @@ pub(crate) fn prune_exports(
     parallelism.process_repositories(output, &names, |entry| &entry.name, prune_repository)
 }
 
-/// Returns a time that both the local clock and the cluster's have reached.
+/// Returns a time that three clocks of the cluster have reached.
 fn read_confirmed_time(client: Option<&Client>) -> Option<SystemTime> {
-    let clocks =
-        client.and_then(|client| Clocks::measure_cluster(client).ok()).filter(Clocks::has_cluster_time);
-    if clocks.is_none() {
+    let time = client.and_then(|client| Clocks::measure_cluster(client).ok()?.read_confirmed_time());
+    if time.is_none() {
         eprintln!(
-            "no cluster confirms the local time, so --keep ends at each repository's newest generation"
+            "no cluster confirms the local time, so --keep ends at each repository's newest generation with a confirmed time"
         );
     }
-    Some(clocks?.read_time().earliest)
+    time
 }
 
 fn select_removable_numbers(
@@ -73,13 +73,15 @@ fn select_removable_numbers(
     retention: Duration,
     confirmed_time: Option<SystemTime>,
 ) -> Result<BTreeSet<u64>> {
-    let Some((&newest_number, older_numbers)) = numbers.split_last() else { return Ok(BTreeSet::new()) };
+    let Some((_, older_numbers)) = numbers.split_last() else { return Ok(BTreeSet::new()) };
     let mut removable_numbers: BTreeSet<_> = if retention.is_zero() {
         older_numbers.iter().copied().collect()
     } else {
-        let export_time = store.read_generation(newest_number)?.manifest.earliest_completed_at;
-        let now = confirmed_time.unwrap_or_else(|| export_time.min(SystemTime::now()));
-        let Some(cutoff_time) = now.checked_sub(retention) else { return Ok(BTreeSet::new()) };
+        let read_export_time = |number: &u64| store.read_generation(*number).ok()?.get_confirmed_time();
+        let now = confirmed_time.or_else(|| numbers.iter().rev().find_map(read_export_time));
+        let Some(cutoff_time) = now.and_then(|now| now.min(SystemTime::now()).checked_sub(retention)) else {
+            return Ok(BTreeSet::new());
+        };
         let read_time = |number: &u64| Some(store.read_generation(*number).ok()?.manifest.completed_at);
         let times: Vec<_> = numbers.iter().map(read_time).collect();
         list_expired_indexes(&times, cutoff_time).into_iter().map(|index| numbers[index]).collect()

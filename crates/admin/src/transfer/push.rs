@@ -130,15 +130,14 @@ impl Push<'_> {
         )
     }
 
-    /// Returns the middle one, in topological order, of the commits which `update` would send, if it would send any.
-    pub fn find_middle_commit<'a>(
+    /// Returns one line for each commit that `updates` would send, in topological order.
+    pub fn list_new_commits<'a>(
         &self,
-        update: RefUpdate,
+        updates: &[RefUpdate],
         remote_oids: impl Iterator<Item = &'a String>,
-    ) -> Result<Option<String>> {
+    ) -> Result<String> {
         let command = self.create_command("rev-list", &["--topo-order", "--stdin"])?;
-        let oids = command.with_input(self.format_revisions(&[update], remote_oids)?)?.read_text(self.bar)?;
-        Ok(oids.lines().nth(oids.lines().count() / 2).map(String::from))
+        command.with_input(self.format_revisions(updates, remote_oids)?)?.read_text(self.bar)
     }
 
     /// Applies `updates`. The pack omits the history of `remote_oids`, which the repository already has.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 
 use super::chain_objects::ChainObjects;
@@ -13,11 +13,13 @@ use super::generation::Chain;
 use super::generation_store::{ExportedName, GenerationStore, list_exported_names};
 use super::git::RefListing;
 use super::import::{DestinationArguments, Import, build_outcome};
+use super::marker::TransferKind;
 use super::push::ObjectSource;
 use super::revocations::restore_revocations;
 use crate::bulk::{Outcome, Selection, Selector};
 use crate::client::{Client, allow_missing_repository};
 use crate::output::Output;
+use crate::verification::describe_unclonable_refs;
 
 #[derive(clap::Args)]
 pub struct RestoreArguments {
@@ -40,16 +42,32 @@ impl RestoreArguments {
     /// that a pruned generation may have covered, because the restore would silently lack the repository.
     fn select_generation(&self, store: &GenerationStore) -> Result<Option<u64>> {
         let numbers = store.list_numbers()?;
-        for &number in numbers.iter().rev() {
-            let is_selected = match self.time {
-                Some(time) => store.read_generation(number)?.manifest.completed_at <= time,
-                None => self.generation_number.is_none_or(|expected| number == expected),
-            };
-            if is_selected {
-                return Ok(Some(number));
+        let Some(time) = self.time else {
+            let is_selected =
+                |number: &u64| self.generation_number.is_none_or(|expected| *number == expected);
+            return Ok(numbers.into_iter().rfind(is_selected));
+        };
+        for (index, &number) in numbers.iter().enumerate().rev() {
+            let generation = store.read_generation(number)?;
+            if !generation.is_complete_at(time)? {
+                continue;
             }
+            ensure!(
+                numbers.get(index + 1).is_none_or(|next_number| *next_number == number + 1),
+                "generation {} was deleted, and may have been complete at the time of --at: pass --generation instead",
+                number + 1
+            );
+            // Release 0.7.0 has moved outdated files of an earlier release into the next number.
+            if generation.manifest_xxh3_128.is_none() && index > 0 {
+                ensure!(
+                    store.read_generation(numbers[index - 1])?.manifest.completed_at
+                        <= generation.manifest.completed_at,
+                    "generation {number} is dated before its predecessor: pass --generation instead of --at"
+                );
+            }
+            return Ok(Some(number));
         }
-        if let (Some(_), Some(&number)) = (self.time, numbers.first()) {
+        if let Some(&number) = numbers.first() {
             let manifest = store.read_generation(number)?.manifest;
             ensure!(
                 !manifest.has_predecessor,
@@ -81,7 +99,7 @@ pub(crate) fn restore_repositories(
     );
     let names = list_exported_names(export_directory, &selection.selectors)?;
     // No revoked token may see a restored repository.
-    restore_revocations(client, export_directory)?;
+    restore_revocations(client, export_directory, &names)?;
     let has_generation = AtomicBool::new(false);
     let restore_repository = |ExportedName { name, path_name }: &ExportedName, bar: &ProgressBar| {
         let store = GenerationStore::new(export_directory, path_name);
@@ -94,7 +112,7 @@ pub(crate) fn restore_repositories(
         let manifest = &chain.get_last().manifest;
         let recorded_settings = manifest.id.is_some().then_some(&manifest.recorded_settings);
         restore_chain(
-            &Import { client, name, destination, bar, recorded_settings, allows_fast_forwards: false },
+            &Import { client, name, destination, bar, recorded_settings, kind: TransferKind::Restore },
             &chain,
         )
     };
@@ -108,6 +126,8 @@ fn restore_chain(import: &Import, chain: &Chain) -> Result<Outcome> {
     let (generation, listing) = (chain.get_last(), RefListing::from_refs(&chain.read_refs()?));
     import.check_ref_names(&listing)?;
     let settings = &generation.manifest.settings;
+    let has_refs =
+        allow_missing_repository(import.client.list_refs(import.name))?.is_some_and(|refs| !refs.is_empty());
     let mut outcome = if import.is_imported(&listing.refs, |existing| existing == settings)? {
         chain.verify_bundles()?;
         build_outcome(false, &listing.refs)
@@ -118,8 +138,7 @@ fn restore_chain(import: &Import, chain: &Chain) -> Result<Outcome> {
             transfer: &import.destination.transfer,
             bar: import.bar,
         };
-        let remote_refs = allow_missing_repository(import.client.list_refs(import.name))?;
-        if remote_refs.is_none_or(|refs| refs.is_empty()) {
+        if !has_refs {
             // A release up to 0.6.0 wrote no `ref_changes`, and possibly no checksum.
             let is_exact = chain.0.len() == 1
                 && generation.manifest.ref_changes.is_some()
@@ -134,6 +153,16 @@ fn restore_chain(import: &Import, chain: &Chain) -> Result<Outcome> {
             )?
         }
     };
+    // The upload omits the history of existing refs, whose stored objects may be damaged.
+    if has_refs {
+        let defects = describe_unclonable_refs(import.client, import.name, true)
+            .context("the refs are restored, but their objects cannot be verified")?;
+        ensure!(
+            defects.is_empty(),
+            "the refs are restored, but cannot be cloned; unless a peer repairs that, run `repo delete` and restore again: {}",
+            defects.join("; ")
+        );
+    }
     outcome.detail += &format!(", generation {}", generation.number);
     let warnings =
         import.client.find_description(import.name)?.map(|description| description.list_warnings());

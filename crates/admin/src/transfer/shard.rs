@@ -18,6 +18,10 @@ impl Shard {
         shard.context("expected INDEX/COUNT with 0 <= INDEX < COUNT")
     }
 
+    pub fn has_siblings(self) -> bool {
+        self.count > 1
+    }
+
     pub fn contains_key(self, key: &str) -> bool {
         xxh3_64(key.as_bytes()) % self.count == self.index
     }

@@ -1,6 +1,8 @@
 //! The sources of an import, and the file that lists them.
 
 use std::collections::HashMap;
+use std::fs;
+use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -28,8 +30,9 @@ impl Source {
         Ok(Self { location, authorization: None, user_name: None, is_internal: true })
     }
 
+    /// Git fails for a path that cannot be examined.
     pub fn is_bundle(&self) -> bool {
-        Path::new(&self.location).is_file()
+        fs::metadata(&self.location).is_ok_and(|metadata| metadata.is_file())
     }
 
     /// Resolves a relative path against `base_directory`. As for Git, a colon before any slash marks a URL.
@@ -83,19 +86,25 @@ impl Source {
     }
 }
 
+/// A path that cannot be examined must fail its import, instead of being replaced by a shorter one.
+fn may_path_exist(path: &Path) -> bool {
+    let absence_kinds = [ErrorKind::NotFound, ErrorKind::NotADirectory, ErrorKind::InvalidFilename];
+    !fs::symlink_metadata(path).is_err_and(|error| absence_kinds.contains(&error.kind()))
+}
+
 /// A comment starts with `#` after white space, unless that is a part of an existing path.
 fn strip_comment<'a>(text: &'a str, base_directory: &Path) -> &'a str {
     let prefixes = text.match_indices('#').map(|(index, _)| &text[..index]);
     let mut candidates =
         prefixes.filter(|prefix| prefix.ends_with(char::is_whitespace)).map(str::trim_end).peekable();
     let Some(&shortest) = candidates.peek() else { return text };
-    candidates.chain([text]).rfind(|path| base_directory.join(path).exists()).unwrap_or(shortest)
+    candidates.chain([text]).rfind(|path| may_path_exist(&base_directory.join(path))).unwrap_or(shortest)
 }
 
 /// Removes the quotes that a shell or a file manager puts around a path, unless they are a part of an existing one.
 fn strip_quotes<'a>(text: &'a str, base_directory: &Path) -> &'a str {
     let inner = ['"', '\''].into_iter().find_map(|quote| text.strip_prefix(quote)?.strip_suffix(quote));
-    inner.filter(|inner| !inner.is_empty() && !base_directory.join(text).exists()).unwrap_or(text)
+    inner.filter(|inner| !inner.is_empty() && !may_path_exist(&base_directory.join(text))).unwrap_or(text)
 }
 
 /// Parses lines of `OWNER/NAME SOURCE`. Errors never quote a line, because it may hold a password.

@@ -1,9 +1,10 @@
 //! Makes the refs of a repository equal to those of a source, in pushes that fit the limits of the cluster.
 
+use std::collections::HashSet;
 use std::ops::Bound;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use refquorum_types::iterate_ancestors;
 use serde_json::{Value, json};
 use ureq::http::Method;
@@ -53,29 +54,93 @@ pub(super) struct Upload<'a> {
 }
 
 impl Upload<'_> {
-    /// Deletes no ref until the repository has all objects of `source_refs`, unless it has no room for new refs.
+    /// Deletes no ref until the repository has all objects of `source_refs`, unless it has no room for new refs. Even
+    /// then, some ref keeps each value that `source_refs` reach.
     pub fn upload_refs(&mut self, source_refs: &RefMap, default_branch: &str) -> Result<()> {
         match self.push_exported_pack(source_refs) {
             // The steps below divide the push, or wait for a purge.
             Err(error) if is_push_too_large(&error) || is_rejected_with(&error, REFS_LIMIT_MESSAGE) => {}
             result => result?,
         }
-        let (blocked_refs, free_refs): (Vec<_>, Vec<_>) = self
+        // The time of the first rejection since the last progress, and the number of missing refs at that time.
+        let mut stall = None;
+        // Deleted refs count towards `max_refs_size` until their purge, which a rejection starts in the background.
+        loop {
+            let error = match self.replace_refs(source_refs, default_branch, stall.is_some()) {
+                Err(error) if is_limit_transient(&error, source_refs) => error,
+                result => return result,
+            };
+            let missing_count = self.list_missing_refs(source_refs).len();
+            match stall.filter(|(_, count)| *count == missing_count) {
+                None => stall = Some((Instant::now(), missing_count)),
+                Some((start_time, _)) if start_time.elapsed() >= PURGE_TIMEOUT => return Err(error),
+                Some(_) => {
+                    self.push.bar.set_message("waiting for the purge of deleted refs");
+                    std::thread::sleep(PURGE_POLL_INTERVAL);
+                }
+            }
+            self.set_default_branch(&self.select_interim_branch(source_refs, default_branch))?;
+            self.delete_redundant_refs(source_refs, false)?;
+            self.delete_redundant_refs(source_refs, true)?;
+        }
+    }
+
+    /// Changes all refs in one push, or none. `source_refs` has every name of the repository, except the staging refs.
+    pub fn upload_refs_atomically(&mut self, source_refs: &RefMap) -> Result<()> {
+        let refs = self.list_missing_refs(source_refs);
+        let result = match refs.is_empty() {
+            true => Ok(()),
+            false => self.send_refs(&refs, true),
+        };
+        let result = match result {
+            Err(error) if is_push_too_large(&error) => {
+                (self.stage_oids(refs.iter().map(|(_, oid)| *oid))).and_then(|()| self.send_refs(&refs, true))
+            }
+            result => result,
+        };
+        let deletion_result = self.delete_staging_refs(source_refs);
+        result.and(deletion_result.context("the refs are updated, but staging refs remain"))
+    }
+
+    /// With `is_full`, a push has already exceeded `max_refs_size`.
+    fn replace_refs(&mut self, source_refs: &RefMap, default_branch: &str, is_full: bool) -> Result<()> {
+        let (blocked_refs, mut free_refs): (Vec<_>, Vec<_>) = self
             .list_missing_refs(source_refs)
             .into_iter()
             .partition(|(name, _)| has_directory_conflict(&self.remote_refs, name));
-        match self
-            .push_refs(&free_refs)
-            .and_then(|()| self.stage_oids(blocked_refs.iter().map(|(_, oid)| *oid)))
-        {
-            Err(error) if is_rejected_with(&error, REFS_LIMIT_MESSAGE) => {}
-            result => result?,
-        }
+        // The new names of renamed refs get the remaining room first, because the old ones can then be deleted.
+        let obsolete_refs = self.remote_refs.iter().filter(|(name, _)| !source_refs.contains_key(*name));
+        let obsolete_oids: HashSet<_> = obsolete_refs.map(|(_, oid)| oid).collect();
+        free_refs.sort_by_key(|(_, oid)| !obsolete_oids.contains(oid));
+        self.push_refs(&free_refs, is_full)?;
+        self.stage_oids(blocked_refs.iter().map(|(_, oid)| *oid))?;
         self.set_default_branch(&self.select_interim_branch(source_refs, default_branch))?;
         self.delete_refs(|name, oid| !source_refs.contains_key(name) && !is_staging_ref(name, oid))?;
         self.set_default_branch(default_branch)?;
-        self.push_remaining_refs(source_refs)?;
+        self.push_refs(&blocked_refs, is_full)?;
         self.delete_staging_refs(source_refs)
+    }
+
+    /// Deletes the refs that `source_refs` lacks, except one for each value that a missing ref needs and no other ref
+    /// reaches. `is_staging` selects the staging refs, or the others.
+    fn delete_redundant_refs(&mut self, source_refs: &RefMap, is_staging: bool) -> Result<()> {
+        let is_obsolete = |name: &str, oid: &str| {
+            !source_refs.contains_key(name) && is_staging_ref(name, oid) == is_staging
+        };
+        if !self.remote_refs.iter().any(|(name, oid)| is_obsolete(name, oid)) {
+            return Ok(());
+        }
+        let is_kept = |(name, oid): &(&String, &String)| {
+            source_refs.get(*name) == Some(oid) || (!is_staging && is_staging_ref(name, oid))
+        };
+        let kept_oids: HashSet<_> = self.remote_refs.iter().filter(is_kept).map(|(_, oid)| oid).collect();
+        let mut missing_refs = self.list_missing_refs(source_refs);
+        missing_refs.retain(|(_, oid)| !kept_oids.contains(oid));
+        let commits =
+            self.push.list_new_commits(&self.build_updates(&missing_refs), kept_oids.into_iter())?;
+        let mut needed_oids: HashSet<_> =
+            commits.lines().chain(missing_refs.iter().map(|(_, oid)| oid.as_str())).collect();
+        self.delete_refs(|name, oid| is_obsolete(name, oid) && !needed_oids.remove(oid))
     }
 
     /// Fills a repository without refs from an exported pack, without Git. The first push has all objects.
@@ -93,31 +158,6 @@ impl Upload<'_> {
             self.remote_refs.extend(batch.iter().map(|update| (update.name.into(), update.new_oid.into())));
         }
         Ok(())
-    }
-
-    /// Deleted refs count towards `max_refs_size` until their purge, which a rejection starts in the background.
-    fn push_remaining_refs(&mut self, source_refs: &RefMap) -> Result<()> {
-        let mut first_rejection_time = None;
-        loop {
-            let ref_count =
-                if first_rejection_time.is_some() { RETRY_BATCH_REF_COUNT } else { BATCH_REF_COUNT };
-            match self
-                .list_missing_refs(source_refs)
-                .chunks(ref_count)
-                .try_for_each(|batch| self.push_batch(batch))
-            {
-                Err(error)
-                    if is_limit_transient(&error, source_refs)
-                        && first_rejection_time.get_or_insert_with(Instant::now).elapsed()
-                            < PURGE_TIMEOUT =>
-                {
-                    self.delete_staging_refs(source_refs)?;
-                    self.push.bar.set_message("waiting for the purge of deleted refs");
-                    std::thread::sleep(PURGE_POLL_INTERVAL);
-                }
-                result => return result,
-            }
-        }
     }
 
     fn delete_staging_refs(&mut self, source_refs: &RefMap) -> Result<()> {
@@ -151,42 +191,50 @@ impl Upload<'_> {
     fn stage_oids<'a>(&mut self, oids: impl Iterator<Item = &'a String>) -> Result<()> {
         let mut refs: RefMap = oids.map(|oid| (format!("{STAGING_PREFIX}{oid}"), oid.clone())).collect();
         refs.retain(|name, _| !self.remote_refs.contains_key(name));
-        self.push_refs(&refs.iter().collect::<Vec<_>>())
+        self.push_refs(&refs.iter().collect::<Vec<_>>(), false)
     }
 
-    fn push_refs(&mut self, refs: &[(&String, &String)]) -> Result<()> {
-        refs.chunks(BATCH_REF_COUNT).try_for_each(|batch| self.push_batch(batch))
+    fn push_refs(&mut self, refs: &[(&String, &String)], is_full: bool) -> Result<()> {
+        let ref_count = if is_full { RETRY_BATCH_REF_COUNT } else { BATCH_REF_COUNT };
+        refs.chunks(ref_count).try_for_each(|batch| self.push_batch(batch, is_full))
     }
 
-    /// Divides a push that is too large: first by refs, and then by the history of one ref.
-    fn push_batch(&mut self, refs: &[(&String, &String)]) -> Result<()> {
-        let updates: Vec<_> = (refs.iter())
-            .map(|&(name, new_oid)| RefUpdate {
-                name,
-                old_oid: self.remote_refs.get(name).map(String::as_str),
-                new_oid,
-            })
-            .collect();
-        match (self.push.send_updates(&updates, self.remote_refs.values(), true), &updates[..]) {
-            (Err(error), [update]) if is_push_too_large(&error) => {
-                let middle_oid = self.push.find_middle_commit(*update, self.remote_refs.values())?;
-                if let Some(oid) = middle_oid.filter(|oid| oid != update.new_oid) {
-                    self.stage_oids(std::iter::once(&oid))?;
-                    return self.push_batch(refs);
-                }
-                // The deltas within one commit can exceed `max_expanded_size`.
-                self.push.send_updates(&updates, self.remote_refs.values(), false)?;
-            }
-            (Err(error), _) if is_push_too_large(&error) => {
-                return refs.chunks(refs.len().div_ceil(2)).try_for_each(|half| self.push_batch(half));
-            }
-            (result, _) => result?,
-        }
+    fn build_updates<'a>(&'a self, refs: &[(&'a String, &'a String)]) -> Vec<RefUpdate<'a>> {
+        let get_old_oid = |name| self.remote_refs.get(name).map(String::as_str);
+        refs.iter().map(|&(name, new_oid)| RefUpdate { name, old_oid: get_old_oid(name), new_oid }).collect()
+    }
+
+    fn send_refs(&mut self, refs: &[(&String, &String)], allows_deltas: bool) -> Result<()> {
+        self.push.send_updates(&self.build_updates(refs), self.remote_refs.values(), allows_deltas)?;
         self.remote_refs.extend(refs.iter().map(|&(name, oid)| (name.clone(), oid.clone())));
         Ok(())
     }
 
-    fn delete_refs(&mut self, should_delete: impl Fn(&str, &str) -> bool) -> Result<()> {
+    /// Divides a push that is too large: first by refs, and then by the history of one ref. With `is_full`, it also
+    /// divides one that exceeds `max_refs_size`, to use the remaining room.
+    fn push_batch(&mut self, refs: &[(&String, &String)], is_full: bool) -> Result<()> {
+        match (self.send_refs(refs, true), refs) {
+            (Err(error), [(_, new_oid)]) if is_push_too_large(&error) => {
+                let commits =
+                    self.push.list_new_commits(&self.build_updates(refs), self.remote_refs.values())?;
+                let middle_oid = commits.lines().nth(commits.lines().count() / 2).map(String::from);
+                if let Some(oid) = middle_oid.filter(|oid| oid != *new_oid) {
+                    self.stage_oids(std::iter::once(&oid))?;
+                    return self.push_batch(refs, is_full);
+                }
+                // The deltas within one commit can exceed `max_expanded_size`.
+                self.send_refs(refs, false)
+            }
+            (Err(error), [_, _, ..])
+                if is_push_too_large(&error) || (is_full && is_rejected_with(&error, REFS_LIMIT_MESSAGE)) =>
+            {
+                refs.chunks(refs.len().div_ceil(2)).try_for_each(|half| self.push_batch(half, is_full))
+            }
+            (result, _) => result,
+        }
+    }
+
+    fn delete_refs(&mut self, mut should_delete: impl FnMut(&str, &str) -> bool) -> Result<()> {
         let deleted_refs = self.remote_refs.extract_if(.., |name, oid| should_delete(name, oid));
         let deletions: Vec<_> =
             deleted_refs.map(|(name, oid)| json!({"name": name, "old_oid": oid, "new_oid": null})).collect();

@@ -21,10 +21,14 @@ pub(super) fn find_marker_branch(default_branch: &str) -> Option<&'static str> {
     (default_branch == MARKER_BRANCH).then_some(MARKER_BRANCH)
 }
 
+/// Only a restore sets it.
+pub(super) fn has_marker_limit(description: &RepositoryDescription) -> bool {
+    description.max_stored_size == Some(MARKER_LIMIT)
+}
+
 pub(super) fn check_no_marker(description: &RepositoryDescription) -> Result<()> {
     ensure!(
-        description.settings.default_branch != MARKER_BRANCH
-            && description.max_stored_size != Some(MARKER_LIMIT),
+        description.settings.default_branch != MARKER_BRANCH && !has_marker_limit(description),
         "an import or restore of this repository has not finished, so it is not exported: repeat that command, or set \
          the default branch and the size limit"
     );
