@@ -318,9 +318,14 @@ fn pruning_deletes_whole_chains_and_keeps_the_newest_generation_of_a_deleted_rep
     let bundle_file = backup.list_generations()[3].join("0.bundle");
     let bundle = fs::read(&bundle_file).unwrap();
     fs::write(&bundle_file, &bundle[..100]).unwrap();
-    assert_contains(&expect_failure(&mut backup.create_command("prune-exports . --keep 1ms")), "is damaged");
+    // The time that three clocks confirm is up to a round trip behind.
+    let mut prune = backup.create_command("prune-exports . --keep 1ms");
+    wait_until("the pruning finds the damage", || {
+        let output = prune.output().unwrap();
+        !output.status.success() && String::from_utf8_lossy(&output.stdout).contains("is damaged")
+    });
     fs::write(&bundle_file, bundle).unwrap();
-    assert_contains(&backup.run_command("prune-exports . --keep 1ms"), "deleted 3 of 5");
+    wait_until("the first chain is deleted", || expect_success(&mut prune).contains("deleted 3 of 5"));
     assert_eq!(backup.list_numbers(), [4, 5]);
     backup.run_command("restore .");
     assert_eq!(backup.remote.list_refs(WEST_1), expected);
@@ -455,7 +460,9 @@ fn damage_to_any_file_of_a_chain_fails_its_restore_and_starts_a_new_chain() {
         );
         backup.run_command("export . NAME");
         assert_eq!(backup.restore_refs(""), expected, "file_name={file_name}");
-        backup.run_command("prune-exports . --keep 1ms");
+        wait_until("a chain is deleted", || {
+            backup.run_command("prune-exports . --keep 1ms").contains("pruned")
+        });
         assert_eq!(backup.list_numbers(), [3], "file_name={file_name}");
     }
 }
@@ -563,6 +570,21 @@ fn files_of_release_0_6_in_a_copy_without_deletions_supersede_no_generation() {
         }
         assert_eq!(backup.list_numbers(), [1, 2]);
     }
+}
+
+/// An export of release 0.7.0 into such a copy has moved those files into the next number.
+#[test]
+fn restore_by_time_rejects_outdated_files_of_release_0_6_in_a_later_generation() {
+    let cluster = TestCluster::get_shared();
+    let backup = Backup::new(&cluster);
+    backup.push_commit(10);
+    backup.write_legacy_export("bundle");
+    backup.export_commit(10);
+    let (time, generations) = (format_current_time(), backup.list_generations());
+    copy_directory(&generations[0], &generations[0].with_file_name("00000002"));
+    backup.export_commit(10);
+    let mut restore = backup.create_command(&format!("restore . --overwrite --at {time}"));
+    assert_contains(&expect_failure(&mut restore), "generation 2 is dated before its predecessor");
 }
 
 #[test]

@@ -66,6 +66,12 @@ fn restores_and_prunes_the_generations_of_release_0_7() {
             assert_contains(&expect_failure(&mut export.create_command(line)), "00000004/manifest.json");
         }
     }
+    // With a local clock that is behind, that release has dated a generation up to 6 s early.
+    let mut manifest: serde_json::Value = serde_json::from_str(&text).unwrap();
+    manifest["earliest_completed_at"] = "2020-01-01T00:00:00.000000000Z".into();
+    fs::write(&manifest_file, manifest.to_string()).unwrap();
+    let line = format!("restore backup --overwrite --at {}", manifest["completed_at"].as_str().unwrap());
+    assert_contains(&expect_failure(&mut export.create_command(&line)), "both before and after --at");
     fs::write(&manifest_file, text).unwrap();
     assert_contains(
         &expect_success(&mut export.create_command("prune-exports backup --keep 0s")),
