@@ -13,6 +13,7 @@ use serde_json::Value;
 use crate::client::{Client, RequestError};
 use crate::connection::ConnectionArguments;
 use crate::output::Output;
+use crate::synced_file::write_and_sync;
 
 const WAIT_SECONDS: u64 = 20;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -52,9 +53,8 @@ fn read_cursor_file(path: &Path) -> Result<Option<String>> {
 }
 
 fn write_cursor_file(path: &Path, cursor: &str) -> Result<()> {
-    let mut file = tempfile::NamedTempFile::new_in(std::path::absolute(path)?.parent().unwrap_or(path))?;
-    writeln!(file, "{cursor}")?;
-    file.as_file().sync_data()?;
+    let file = tempfile::NamedTempFile::new_in(std::path::absolute(path)?.parent().unwrap_or(path))?;
+    write_and_sync(file.as_file(), |mut file| Ok(writeln!(file, "{cursor}")?))?;
     Ok(file.persist(path).map(drop)?)
 }
 

@@ -13,6 +13,7 @@ mod output;
 mod recovery;
 mod repository;
 mod stop_check;
+mod synced_file;
 mod token;
 mod transfer;
 mod verification;
