@@ -58,24 +58,24 @@ pub fn restore_with_stock_git(generation: &Path) -> RefMap {
 }
 
 /// A repository, its local clone and its export directory.
-struct Backup<'a> {
+pub struct Backup<'a> {
     cluster: &'a TestCluster,
-    remote: Remote<'a>,
+    pub remote: Remote<'a>,
     local: GitRepository,
-    directory: TempDir,
+    pub directory: TempDir,
 }
 
 impl<'a> Backup<'a> {
-    fn new(cluster: &'a TestCluster) -> Self {
+    pub fn new(cluster: &'a TestCluster) -> Self {
         let remote = cluster.open_remote(&cluster.create_remote().name);
         Self { cluster, remote, local: GitRepository::create_empty(), directory: create_directory() }
     }
 
-    fn create_command(&self, line: &str) -> Command {
+    pub fn create_command(&self, line: &str) -> Command {
         create_repo_command(self.cluster, &self.directory, &line.replace("NAME", &self.remote.name))
     }
 
-    fn run_command(&self, line: &str) -> String {
+    pub fn run_command(&self, line: &str) -> String {
         expect_success(&mut self.create_command(line))
     }
 
@@ -92,29 +92,29 @@ impl<'a> Backup<'a> {
         self.local.list_refs()
     }
 
-    fn push_commit(&self, file_size: usize) -> RefMap {
+    pub fn push_commit(&self, file_size: usize) -> RefMap {
         self.local.commit_file("file", generate_random_bytes(file_size));
         self.push_refs()
     }
 
-    fn export_commit(&self, file_size: usize) -> RefMap {
+    pub fn export_commit(&self, file_size: usize) -> RefMap {
         let refs = self.push_commit(file_size);
         assert_contains(&self.run_command("export . NAME"), "exported");
         refs
     }
 
     /// Restores into a new repository, so the next export starts a new chain.
-    fn restore_refs(&self, options: &str) -> RefMap {
+    pub fn restore_refs(&self, options: &str) -> RefMap {
         self.run_command("delete NAME");
         self.run_command(format!("restore . NAME {options}").trim_end());
         self.remote.list_refs(WEST_1)
     }
 
-    fn list_generations(&self) -> Vec<PathBuf> {
+    pub fn list_generations(&self) -> Vec<PathBuf> {
         list_generations(&self.directory, &self.remote.name)
     }
 
-    fn list_numbers(&self) -> Vec<u64> {
+    pub fn list_numbers(&self) -> Vec<u64> {
         self.list_generations().iter().map(|path| parse_number(path)).collect()
     }
 
@@ -130,12 +130,12 @@ impl<'a> Backup<'a> {
             .collect()
     }
 
-    fn get_legacy_path(&self, extension: &str) -> PathBuf {
+    pub fn get_legacy_path(&self, extension: &str) -> PathBuf {
         self.directory.path().join(format!("{}.{extension}", self.remote.name))
     }
 
     /// Writes the files with which release 0.6.0 exports the repository.
-    fn write_legacy_export(&self, bundle_extension: &str) {
+    pub fn write_legacy_export(&self, bundle_extension: &str) {
         let other_directory = create_directory();
         self.run_command(&format!("export {} NAME", other_directory.path().display()));
         let generation = find_newest_generation(&other_directory, &self.remote.name);
@@ -150,7 +150,7 @@ impl<'a> Backup<'a> {
     }
 }
 
-fn format_current_time() -> String {
+pub fn format_current_time() -> String {
     humantime::format_rfc3339_nanos(SystemTime::now()).to_string()
 }
 
@@ -534,7 +534,7 @@ fn shards_export_each_repository_once_despite_renames_between_them() {
     assert_contains(&expect_failure(&mut create_export("2/2")), "0 <= INDEX < COUNT");
 }
 
-fn copy_directory(source: &Path, target: &Path) {
+pub fn copy_directory(source: &Path, target: &Path) {
     expect_success(Command::new("cp").args(["-a", "--remove-destination"]).arg(source.join(".")).arg(target));
 }
 
@@ -674,7 +674,7 @@ fn restore_by_time_selects_no_wrong_generation_after_a_wrong_local_clock() {
 }
 
 /// Exports three chains of one generation each.
-fn export_chains(backup: &Backup) {
+pub fn export_chains(backup: &Backup) {
     for _ in 0..3 {
         backup.export_commit(10);
         backup.restore_refs("");

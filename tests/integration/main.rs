@@ -91,6 +91,7 @@ mod token_validity;
 mod tokens;
 mod tombstones;
 mod transfer;
+mod transfer_faults;
 mod transfer_states;
 mod unreachable_objects;
 mod wire_protocol;

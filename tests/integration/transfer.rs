@@ -371,3 +371,27 @@ fn fast_forward_that_exceeds_one_push_changes_all_refs_or_none() {
     expect_success(&mut import);
     local.assert_mirrored_at(&remote.get_url(WEST_1));
 }
+
+/// The ref has never had the source's value, but a descendant of it.
+#[test]
+fn fast_forward_restores_no_ancestor_of_a_removed_commit() {
+    let cluster = TestCluster::get_shared();
+    for is_commit_in_source in [true, false] {
+        let (local, remote) = (GitRepository::create_empty(), cluster.create_remote());
+        let mut import =
+            create_import(&cluster, &format!("{} --fast-forward", remote.name), local.get_path());
+        let first_oid = local.commit_file("file", "1");
+        expect_success(&mut import);
+        local.commit_file("file", "2");
+        let client = GitRepository::clone_remote(&[local.get_path().to_str().unwrap()]);
+        client.commit_file("file", "3");
+        for refspec in ["main", "+main~2:refs/heads/main"] {
+            client.run_git(&["push", &remote.get_url(EAST_1), refspec]);
+        }
+        if is_commit_in_source {
+            local.run_git(&["fetch", client.get_path().to_str().unwrap(), "main"]);
+        }
+        assert_contains(&expect_failure(&mut import), "a forced update has removed");
+        remote.assert_refs(&[(MAIN, &first_oid)]);
+    }
+}

@@ -62,7 +62,11 @@ fn unfinished_restore_into_a_repository_with_another_limit_is_not_exported() {
         expect_success(&mut create_repo_command(&cluster, &directory, &format!("{command} {name}{options}")));
     }
     fail_first_push(&cluster, create_repo_command(&cluster, &directory, "restore ."));
-    assert_eq!(read_settings(&cluster.open_remote(name)), json!(["main", 1_000_000, "importing"]));
+    assert_eq!(read_settings(&cluster.open_remote(name)), json!(["main", 1_000_000, "restoring"]));
+    let mirror = GitRepository::create_empty();
+    mirror.commit_file("file", "1");
+    let mut import = create_import(&cluster, "marked-limit/a --fast-forward", mirror.get_path());
+    assert_contains(&expect_failure(&mut import), "a restore of this repository has not finished");
     assert_export_fails(&cluster, &directory, name);
     assert_eq!(list_generations(&directory, name).len(), 1);
 }
@@ -218,4 +222,23 @@ fn import_lists_a_ref_that_git_does_not_clone() {
     let output =
         expect_success(&mut create_import(&cluster, "dropped-ref/a --skip-invalid-refs", bundle_file));
     assert_contains(&output, "skipped refs/tags/v1..2");
+}
+
+/// The mark `restoring` would let a repetition set the limit.
+#[test]
+fn restore_that_may_not_add_a_setting_changes_all_refs_or_none() {
+    let (cluster, directory) =
+        (TestCluster::start_private(&["--set=limits.max_refs_per_push=10"]), create_directory());
+    let (local, remote) = (GitRepository::create_empty(), cluster.open_remote("unmarked/a"));
+    local.commit_file("file", "1");
+    let expected = local.list_refs();
+    (0..11).for_each(|index| _ = local.run_git(&["tag", &format!("v{index}")]));
+    expect_success(&mut create_import(&cluster, "unmarked/a", local.get_path()));
+    remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 1 << 20})).expect_status(200);
+    expect_success(&mut create_repo_command(&cluster, &directory, "export ."));
+    remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": null})).expect_status(200);
+    (0..11).for_each(|index| _ = local.run_git(&["push", &remote.get_url(EAST_1), &format!(":v{index}")]));
+    let output = expect_failure(&mut create_repo_command(&cluster, &directory, "restore ."));
+    assert_eq!((remote.list_refs(WEST_1), read_settings(&remote)), (expected, json!(["main", null, null])));
+    assert_contains(&output, "max_refs_per_push");
 }

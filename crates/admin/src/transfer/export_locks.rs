@@ -12,6 +12,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
+use parking_lot::RwLock;
 use refquorum_config::TEMPORARY_FILE_PREFIX;
 use rustix::fs::{AtFlags, Dir, Mode, OFlags, fstat, mkdirat, openat, statat, unlinkat};
 use rustix::io::Errno;
@@ -34,7 +35,9 @@ pub(super) struct DirectoryLock {
     lock_directory_path: PathBuf,
     /// This file outlasts the run only if that is killed.
     marker_name: String,
-    _file: File,
+    file: File,
+    /// Whether the lock on `file` is exclusive. Each call of `run_exclusively_if_full` has a read lock while it runs.
+    is_exclusive: RwLock<bool>,
 }
 
 /// Excludes other runs from one item. Whoever holds it from the first read of the cluster to the last write never
@@ -102,6 +105,26 @@ fn try_lock_file(file: &File) -> io::Result<bool> {
     }
 }
 
+/// Waits up to `deadline` for the exclusive lock on `file`.
+fn wait_for_lock(file: &File, deadline: Instant, item_name: &str, bar: &ProgressBar) -> io::Result<()> {
+    if try_lock_file(file)? {
+        return Ok(());
+    }
+    bar.suspend(|| eprintln!("waiting for another export of {item_name}"));
+    while !try_lock_file(file)? {
+        if Instant::now() >= deadline {
+            let message = format!("another export still has the lock after {LOCK_TIMEOUT:?}");
+            return Err(io::Error::new(ErrorKind::TimedOut, message));
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    Ok(())
+}
+
+fn is_disk_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
 impl DirectoryLock {
     /// Creates `export_directory` if it is absent. Removes the files of killed runs if no other run is in progress.
     pub fn lock_directory(export_directory: &Path) -> Result<Self> {
@@ -132,9 +155,14 @@ impl DirectoryLock {
         file.lock_shared()?;
         let nanoseconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
         let marker_name = format!("{TEMPORARY_FILE_PREFIX}{}-{nanoseconds}", std::process::id());
-        open_lock_file(&lock_directory, &marker_name)?;
+        // Without the marker, the next writer of each repository still removes its temporary files.
+        if let Err(error) = open_lock_file(&lock_directory, &marker_name)
+            && !is_disk_full(&error)
+        {
+            return Err(error);
+        }
         let lock_directory_path = export_directory.join(LOCK_DIRECTORY);
-        Ok(Self { lock_directory, lock_directory_path, marker_name, _file: file })
+        Ok(Self { lock_directory, lock_directory_path, marker_name, file, is_exclusive: RwLock::new(false) })
     }
 
     /// Waits up to `LOCK_TIMEOUT` until no other run has the lock of `item_name`, which is the name of a repository or a file.
@@ -142,29 +170,61 @@ impl DirectoryLock {
         let lock_directory = &self.lock_directory;
         let file_name = TEMPORARY_FILE_PREFIX.to_owned() + &item_name.replace('/', "@");
         let deadline = Instant::now() + LOCK_TIMEOUT;
-        let lock_file = || loop {
-            let file = open_lock_file(lock_directory, &file_name)?;
-            if !try_lock_file(&file)? {
-                bar.suspend(|| eprintln!("waiting for another export of {item_name}"));
-                while !try_lock_file(&file)? {
-                    if Instant::now() >= deadline {
-                        let message = format!("another export still has the lock after {LOCK_TIMEOUT:?}");
-                        return Err(io::Error::new(ErrorKind::TimedOut, message));
-                    }
-                    std::thread::sleep(POLL_INTERVAL);
+        let lock_file = || -> io::Result<File> {
+            loop {
+                let file = open_lock_file(lock_directory, &file_name)?;
+                wait_for_lock(&file, deadline, item_name, bar)?;
+                // The previous holder removes the file.
+                match statat(lock_directory, &file_name, AtFlags::SYMLINK_NOFOLLOW) {
+                    Ok(status) if status.st_ino == fstat(&file)?.st_ino => return Ok(file),
+                    Ok(_) | Err(Errno::NOENT) => {}
+                    Err(error) => return Err(error.into()),
                 }
-            }
-            // The previous holder removes the file.
-            match statat(lock_directory, &file_name, AtFlags::SYMLINK_NOFOLLOW) {
-                Ok(status) if status.st_ino == fstat(&file)?.st_ino => return Ok(file),
-                Ok(_) | Err(Errno::NOENT) => {}
-                Err(error) => return Err(error.into()),
             }
         };
         let file = lock_file().with_context(|| {
             format!("cannot lock {}", self.lock_directory_path.join(&file_name).display())
         })?;
         Ok(ItemLock { lock_directory, file_name, _file: file })
+    }
+
+    /// Calls `action` while no other run has `item_name`. If the disk has no space for the item's lock file, this run
+    /// excludes all others until it ends, which needs no new file. The run must take no lock with `lock_item`.
+    pub fn run_exclusively_if_full<T>(
+        &self,
+        item_name: &str,
+        bar: &ProgressBar,
+        action: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        loop {
+            let is_exclusive = self.is_exclusive.read();
+            match (!*is_exclusive).then(|| self.lock_item(item_name, bar)).transpose() {
+                Ok(_item_lock) => return action(),
+                Err(error) if error.downcast_ref().is_some_and(is_disk_full) => drop(is_exclusive),
+                Err(error) => return Err(error),
+            }
+            self.upgrade_lock(bar).with_context(|| {
+                format!(
+                    "the disk is full, and cannot lock {}",
+                    self.lock_directory_path.join(LOCK_FILE).display()
+                )
+            })?;
+        }
+    }
+
+    /// The conversion of a file lock is not atomic, so it waits until this run has no item and no temporary file.
+    fn upgrade_lock(&self, bar: &ProgressBar) -> io::Result<()> {
+        let mut is_exclusive = self.is_exclusive.write();
+        if !*is_exclusive {
+            self.file.unlock()?;
+            if let Err(error) =
+                wait_for_lock(&self.file, Instant::now() + LOCK_TIMEOUT, "any repository", bar)
+            {
+                return self.file.lock_shared().and(Err(error));
+            }
+            *is_exclusive = true;
+        }
+        Ok(())
     }
 }
 

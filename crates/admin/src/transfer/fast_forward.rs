@@ -73,8 +73,7 @@ pub(super) fn check_no_reverted_push(
                 "{name} was deleted in the repository: delete it in the source too, or create it with `git push`"
             )
         };
-        let command = GitCommand::new("rev-list", &[new_oid, &format!("^{old_oid}")]).with_repository(clone);
-        if let Some(oid) = command.read_text(import.bar)?.lines().find(|oid| lost_oids.contains(*oid)) {
+        if let Some(oid) = find_removed_oid(clone, old_oid, new_oid, &lost_oids, import.bar)? {
             bail!(
                 "a forced update has removed {oid} from {name}: reset it in the source too, or update it with `git push`"
             );
@@ -87,6 +86,32 @@ pub(super) fn check_no_reverted_push(
             .collect();
         readers.into_iter().try_for_each(|reader| reader.join().expect("a reader panicked"))
     })
+}
+
+/// Returns a commit that the update from `old_oid` to `new_oid` adds, and that `lost_oids` reach. One of those that
+/// `clone` lacks may have any ancestor, so it is returned too.
+fn find_removed_oid(
+    clone: &Path,
+    old_oid: &str,
+    new_oid: &str,
+    lost_oids: &HashSet<String>,
+    bar: &ProgressBar,
+) -> Result<Option<String>> {
+    let run_git = |subcommand, option, input| {
+        GitCommand::new(subcommand, &[option]).with_repository(clone).with_input(input)?.read_text(bar)
+    };
+    let lost_lines: String = lost_oids.iter().map(|oid| format!("{oid}\n")).collect();
+    let lookups = run_git("cat-file", "--batch-check=%(objectname)", lost_lines.clone())?;
+    if let Some(oid) = lookups.lines().find_map(|line| line.strip_suffix(" missing")) {
+        return Ok(Some(oid.into()));
+    }
+    let removed_oids = run_git("rev-list", "--stdin", format!("{lost_lines}^{old_oid}\n"))?;
+    if removed_oids.is_empty() {
+        return Ok(None);
+    }
+    let removed_oids: HashSet<_> = removed_oids.lines().collect();
+    let added_oids = run_git("rev-list", "--stdin", format!("{new_oid}\n^{old_oid}\n"))?;
+    Ok(added_oids.lines().find(|oid| removed_oids.contains(oid)).map(Into::into))
 }
 
 /// Returns false unless `clone` has both oids as commits.

@@ -15,11 +15,12 @@ use super::checked_json::{CheckedJson, format_checked_json};
 use super::clock::{CLOCK_TOLERANCE, rfc3339};
 use super::recorded_settings::RecordedSettings;
 use crate::client::{RefMap, RepositorySettings};
+use crate::synced_file::write_and_sync;
 
 /// A reader ignores unknown fields of the manifest, so one that it must obey needs a new version.
 pub(super) const FORMAT_VERSION: u32 = 1;
 pub(super) const MANIFEST_FILE: &str = "manifest.json";
-const REF_CHANGES_FILE: &str = "refs";
+pub(super) const REF_CHANGES_FILE: &str = "refs";
 /// Replaces the oid in a line of `REF_CHANGES_FILE`.
 const DELETED_VALUE: &str = "deleted";
 const BUFFER_SIZE: usize = 1 << 20;
@@ -38,7 +39,7 @@ pub(super) struct FileEntry {
     pub xxh3_128: Option<String>,
 }
 
-fn compute_checksum(file: &File) -> Result<String> {
+pub(super) fn compute_checksum(file: &File) -> Result<String> {
     let (mut reader, mut hasher) = (BufReader::with_capacity(BUFFER_SIZE, file), Xxh3::new());
     while let buffer @ [_, ..] = reader.fill_buf()? {
         hasher.update(buffer);
@@ -49,12 +50,12 @@ fn compute_checksum(file: &File) -> Result<String> {
     Ok(format!("{:032x}", hasher.digest128()))
 }
 
-struct HashingWriter {
-    file: File,
+struct HashingWriter<'a> {
+    file: &'a File,
     hasher: Xxh3,
 }
 
-impl Write for HashingWriter {
+impl Write for HashingWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.file.write(bytes).inspect(|&length| self.hasher.update(&bytes[..length]))
     }
@@ -70,13 +71,21 @@ impl FileEntry {
         name: &str,
         write_content: impl FnOnce(&mut dyn Write) -> Result<()>,
     ) -> Result<Self> {
-        let file = File::create_new(directory.join(name))?;
-        let mut writer = BufWriter::with_capacity(BUFFER_SIZE, HashingWriter { file, hasher: Xxh3::new() });
-        write_content(&mut writer)?;
-        writer.flush()?;
-        let HashingWriter { file, hasher } = writer.get_ref();
-        let xxh3_128 = Some(format!("{:032x}", hasher.digest128()));
-        Ok(Self { name: name.into(), size: file.metadata()?.len(), xxh3_128 })
+        write_and_sync(&File::create_new(directory.join(name))?, |file| {
+            let mut writer =
+                BufWriter::with_capacity(BUFFER_SIZE, HashingWriter { file, hasher: Xxh3::new() });
+            write_content(&mut writer)?;
+            writer.flush()?;
+            let xxh3_128 = Some(format!("{:032x}", writer.get_ref().hasher.digest128()));
+            Ok(Self { name: name.into(), size: file.metadata()?.len(), xxh3_128 })
+        })
+    }
+
+    /// Writes `text`, and reads it back.
+    fn create_verified_file(directory: &Path, name: &str, text: &str) -> Result<Self> {
+        let entry = Self::create_file(directory, name, |output| Ok(output.write_all(text.as_bytes())?))?;
+        entry.open_verified(directory)?;
+        Ok(entry)
     }
 
     pub fn open_file(&self, directory: &Path) -> Result<File> {
@@ -138,7 +147,7 @@ pub(super) struct Manifest {
 impl Manifest {
     pub fn write_file(&self, directory: &Path) -> Result<()> {
         let text = format_checked_json(self)?;
-        Ok(File::create_new(directory.join(MANIFEST_FILE))?.write_all(text.as_bytes())?)
+        FileEntry::create_verified_file(directory, MANIFEST_FILE, &text).map(drop)
     }
 }
 
@@ -148,7 +157,7 @@ pub(super) fn write_ref_changes(directory: &Path, old_refs: &RefMap, new_refs: &
     let updates = new_refs.iter().filter(|(name, oid)| old_refs.get(*name) != Some(oid));
     let changes = deletions.chain(updates.map(|(name, oid)| (name, oid.as_str())));
     let text: String = changes.map(|(name, value)| format!("{value} {name}\n")).collect();
-    FileEntry::create_file(directory, REF_CHANGES_FILE, |output| Ok(output.write_all(text.as_bytes())?))
+    FileEntry::create_verified_file(directory, REF_CHANGES_FILE, &text)
 }
 
 pub(super) fn compute_refs_checksum(refs: &RefMap) -> String {

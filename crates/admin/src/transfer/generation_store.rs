@@ -12,7 +12,7 @@ use refquorum_config::TEMPORARY_FILE_PREFIX;
 use refquorum_types::RepositoryName;
 
 use super::export_locks::{DirectoryLock, ItemLock, create_shared_directory};
-use super::generation::{Chain, Generation, MANIFEST_FILE};
+use super::generation::{Chain, Generation, MANIFEST_FILE, REF_CHANGES_FILE};
 use super::is_path_present;
 use super::legacy_export::LegacyExport;
 use crate::bulk::Selector;
@@ -26,6 +26,12 @@ fn read_modification_time(path: &Path) -> Result<SystemTime> {
     fs::metadata(path)
         .and_then(|metadata| metadata.modified())
         .with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Returns the modification time of the manifest, unless that is the time of a later copy.
+fn read_original_manifest_time(generation: &Generation) -> Result<Option<SystemTime>> {
+    let time = read_modification_time(&generation.directory.join(MANIFEST_FILE))?;
+    Ok((time <= generation.manifest.completed_at + MAX_MANIFEST_WRITE_DELAY).then_some(time))
 }
 
 fn sync_path(path: &Path) -> io::Result<()> {
@@ -157,7 +163,7 @@ impl<'a> GenerationStore<'a> {
         // A copy of the directory that deletes no file keeps the files from before their move.
         let metadata_file = legacy_export.get_path("json");
         match (
-            self.is_legacy_export_migrated(&numbers)?,
+            self.find_migrated_directory(&numbers)?.is_some(),
             self.is_modified_after(&metadata_file, newest_number)?,
         ) {
             (true, false) => Ok(None),
@@ -170,20 +176,20 @@ impl<'a> GenerationStore<'a> {
         }
     }
 
-    /// Returns whether one of `numbers` has the metadata of the earlier release, which includes its bundle's checksum.
-    fn is_legacy_export_migrated(&self, numbers: &[u64]) -> Result<bool> {
+    /// Returns the directory of the one of `numbers` that has the metadata of the earlier release, which includes its bundle's checksum.
+    fn find_migrated_directory(&self, numbers: &[u64]) -> Result<Option<PathBuf>> {
         let read_metadata = |export: &LegacyExport| {
             let path = export.get_path("json");
             fs::read(&path).with_context(|| format!("cannot read {}", path.display()))
         };
         let metadata = read_metadata(&self.get_legacy_export())?;
-        for directory in numbers.iter().map(|number| self.get_generation_directory(*number)) {
+        for directory in numbers.iter().rev().map(|number| self.get_generation_directory(*number)) {
             let migrated_export = LegacyExport::from_generation_directory(&directory);
             if migrated_export.has_metadata()? && read_metadata(&migrated_export)? == metadata {
-                return Ok(true);
+                return Ok(Some(directory));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// Returns whether the modification times prove that `path` was written after the directory of `number`.
@@ -195,10 +201,20 @@ impl<'a> GenerationStore<'a> {
                 read_modification_time(path)? > read_modification_time(&migrated_export.get_path("json"))?
             );
         }
-        let manifest_time = read_modification_time(&directory.join(MANIFEST_FILE))?;
-        let completed_at = Generation::read_directory(number, directory)?.manifest.completed_at;
-        Ok(manifest_time <= completed_at + MAX_MANIFEST_WRITE_DELAY
-            && read_modification_time(path)? > manifest_time)
+        let (time, generation) =
+            (read_modification_time(path)?, Generation::read_directory(number, directory)?);
+        Ok(read_original_manifest_time(&generation)?.is_some_and(|manifest_time| time > manifest_time))
+    }
+
+    /// Returns whether the modification times prove that the generation `number` was incomplete at `time`, without its
+    /// manifest. The `earlier` generation shows whether those times are the original ones, and bounds their error.
+    pub fn is_written_after(&self, number: u64, time: SystemTime, earlier: &Generation) -> Result<bool> {
+        // An export writes this file before it dates the generation.
+        let path = self.get_generation_directory(number).join(REF_CHANGES_FILE);
+        Ok(earlier.manifest_xxh3_128.is_some()
+            && is_path_present(&path)?
+            && read_original_manifest_time(earlier)?.is_some()
+            && read_modification_time(&path)? > time + MAX_MANIFEST_WRITE_DELAY)
     }
 
     /// Returns whether a release from 0.7.0 on has written a generation.
@@ -256,13 +272,28 @@ impl<'a> GenerationStore<'a> {
         name.and_then(|name| RepositoryName::parse_str(&name).ok()).unwrap_or_else(|| self.name.clone())
     }
 
-    /// Waits for the other writers of the store, and removes what a killed one has left.
+    /// Waits for the other writers of the store.
     pub fn lock_store(
         &'a self,
         directory_lock: &'a DirectoryLock,
         bar: &ProgressBar,
     ) -> Result<StoreWriter<'a>> {
-        let _lock = directory_lock.lock_item(self.name.as_str(), bar)?;
+        self.create_writer(Some(directory_lock.lock_item(self.name.as_str(), bar)?))
+    }
+
+    /// Waits for the other writers of the store, also on a full disk, and calls `remove_files`.
+    pub fn run_removal<T>(
+        &'a self,
+        directory_lock: &DirectoryLock,
+        bar: &ProgressBar,
+        remove_files: impl FnOnce(&StoreWriter) -> Result<T>,
+    ) -> Result<T> {
+        directory_lock
+            .run_exclusively_if_full(self.name.as_str(), bar, || remove_files(&self.create_writer(None)?))
+    }
+
+    /// Removes what a killed writer has left. Without `lock`, the caller excludes the other writers.
+    fn create_writer(&'a self, lock: Option<ItemLock<'a>>) -> Result<StoreWriter<'a>> {
         let staging_directory =
             self.owner_directory.join(format!("{TEMPORARY_FILE_PREFIX}{}@staging", self.stem));
         match fs::remove_dir_all(&staging_directory) {
@@ -273,7 +304,7 @@ impl<'a> GenerationStore<'a> {
         if is_path_present(&self.directory)? {
             sync_path(&self.directory)?;
         }
-        Ok(StoreWriter { store: self, staging_directory, _lock })
+        Ok(StoreWriter { store: self, staging_directory, _lock: lock })
     }
 }
 
@@ -282,7 +313,7 @@ pub(super) struct StoreWriter<'a> {
     pub store: &'a GenerationStore<'a>,
     /// Holds a generation that is being written or deleted.
     staging_directory: PathBuf,
-    _lock: ItemLock<'a>,
+    _lock: Option<ItemLock<'a>>,
 }
 
 impl StoreWriter<'_> {
@@ -300,22 +331,26 @@ impl StoreWriter<'_> {
     /// Removes the files of an earlier release that a generation has too. They would outlast its pruning.
     pub fn remove_migrated_files(&self) -> Result<()> {
         let legacy_export = self.store.get_legacy_export();
-        let Some(newest_number) = self.store.list_directory_numbers()?.pop() else { return Ok(()) };
-        let is_migrated = match legacy_export.has_metadata()? {
-            true => self.store.find_legacy_number()?.is_none(),
+        let numbers = self.store.list_directory_numbers()?;
+        let directory = match legacy_export.has_metadata()? {
+            true if self.store.find_legacy_number()?.is_some() => None,
+            true => self.store.find_migrated_directory(&numbers)?,
             // Every export completes an interrupted move first, so files beside a later generation are not its remains.
-            false => {
-                LegacyExport::from_generation_directory(&self.store.get_generation_directory(newest_number))
-                    .has_metadata()?
-            }
+            false => numbers.last().map(|number| self.store.get_generation_directory(*number)),
         };
-        if is_migrated {
+        let Some(directory) = directory else { return Ok(()) };
+        let migrated_export = LegacyExport::from_generation_directory(&directory);
+        if migrated_export.has_metadata()? {
+            // Release 0.7.0 may have published an incomplete copy.
+            legacy_export
+                .compare_files(&migrated_export)
+                .context("the files of an earlier release are kept: move them to another export directory")?;
             legacy_export.remove_files()?;
         }
         Ok(())
     }
 
-    /// Durably adds the files that `write_files` creates in its argument, and returns the number of the generation.
+    /// Adds the files that `write_files` creates and syncs in its argument, and returns the number of the generation.
     pub fn add_generation(&self, write_files: impl FnOnce(&Path) -> Result<()>) -> Result<u64> {
         let number = self.store.list_numbers()?.last().map_or(1, |number| number + 1);
         self.publish_directory(number, write_files).map(|()| number)
@@ -331,7 +366,6 @@ impl StoreWriter<'_> {
         create_directory(staging_directory)?;
         // The caller may try again.
         write_files(staging_directory).inspect_err(|_| _ = fs::remove_dir_all(staging_directory))?;
-        fs::read_dir(staging_directory)?.try_for_each(|entry| sync_path(&entry?.path()))?;
         create_directory(&store.directory)?;
         [staging_directory, &store.owner_directory, store.export_directory]
             .into_iter()

@@ -54,6 +54,8 @@ impl GitCommand {
             command.env_remove(name);
         }
         command.envs([("GIT_TERMINAL_PROMPT", "0"), ("LC_ALL", "C"), ("GIT_NO_REPLACE_OBJECTS", "1")]);
+        // Otherwise Git omits a ref whose object it cannot read.
+        command.env("GIT_REF_PARANOIA", "1");
         Self {
             command,
             subcommand,
@@ -110,12 +112,17 @@ impl GitCommand {
         self
     }
 
-    /// Runs the command in a temporary clone, without the operator's configuration.
-    pub fn with_repository(mut self, git_directory: &Path) -> Self {
+    /// Runs the command in `git_directory`, without the operator's configuration.
+    pub fn with_git_directory(mut self, git_directory: &Path) -> Self {
         self.command.env("GIT_DIR", git_directory);
         self.is_isolated = true;
-        self.temporary_directory = git_directory.into();
         self
+    }
+
+    /// Runs the command in a temporary clone, which also holds its temporary files.
+    pub fn with_repository(mut self, git_directory: &Path) -> Self {
+        self.temporary_directory = git_directory.into();
+        self.with_git_directory(git_directory)
     }
 
     pub fn with_input(self, input: String) -> Result<Self> {
@@ -145,9 +152,7 @@ impl GitCommand {
                     .with_setting(&format!("credential.{origin}.helper"), "!echo password= #")
             }
             (None, None) if source.is_internal => self.with_argument(INTERNAL_UPLOAD_PACK_OPTION),
-            (None, None) if url.starts_with('/') || url.starts_with("file://") => {
-                self.with_argument(LOCAL_UPLOAD_PACK_OPTION)
-            }
+            (None, None) if source.get_local_path().is_some() => self.with_argument(LOCAL_UPLOAD_PACK_OPTION),
             (None, None) => self,
         }
         .with_argument("--")

@@ -11,6 +11,7 @@ use serde_json::json;
 use super::fast_forward::{check_no_reverted_push, merge_refs};
 use super::fsck::describe_fsck_findings;
 use super::git::{GitCommand, Head, RefListing, UNKNOWN_BRANCH, list_source, list_source_refs};
+use super::loose_refs::LooseRefs;
 use super::marker::{TransferKind, TransferMarker, check_transfer_finished};
 use super::omissions::{describe_lfs_omission, describe_ref_omissions};
 use super::push::{ObjectSource, Push, is_fsck_rejection, is_push_retryable};
@@ -96,6 +97,7 @@ pub(crate) fn import_repositories(
 
 impl Import<'_> {
     fn import_source(&self, source: &Source) -> Result<Outcome> {
+        let loose_refs = LooseRefs::read_source(source, self.bar)?;
         let (source_listing, head) = list_source(source, self.bar)?;
         self.check_ref_names(&source_listing)?;
         let default_branch = select_default_branch(source, &head, &source_listing.refs);
@@ -103,7 +105,8 @@ impl Import<'_> {
         if let Some(branch) = default_branch.as_ref().filter(|_| !source_listing.refs.is_empty())
             && self.is_imported(&source_listing.refs, |settings| settings.default_branch == *branch)?
         {
-            let omissions = describe_ref_omissions(&source_listing, &head, branch);
+            let mut omissions = describe_ref_omissions(&source_listing, &head, branch);
+            omissions.extend(loose_refs.check_listing(&source_listing)?);
             return Ok(build_outcome(false, &source_listing.refs).with_omissions(omissions));
         }
         let directory = self.destination.transfer.create_clone_directory()?;
@@ -124,6 +127,7 @@ impl Import<'_> {
         self.check_ref_names(&listing)?;
         let settings = self.read_settings(clone, default_branch, &listing.refs)?;
         let mut omissions = describe_ref_omissions(&listing, &head, &settings.default_branch);
+        omissions.extend(loose_refs.check_listing(&listing)?);
         // The search precedes the upload, because a repeated run does not clone a complete repository.
         let lfs_omission = describe_lfs_omission(clone, &listing.refs, self.bar);
         omissions.extend(lfs_omission.context("cannot search for Git LFS pointers")?);
@@ -191,8 +195,10 @@ impl Import<'_> {
             }
             // A concurrent push can make every repetition of a fast-forward fail, which would leave a mark, and so stop
             // the exports.
-            let is_atomic =
-                is_fast_forward && !remote_refs.is_empty() && check_transfer_finished(&description).is_ok();
+            let is_atomic = !marker.can_mark_repository(&description)
+                || (is_fast_forward
+                    && !remote_refs.is_empty()
+                    && check_transfer_finished(&description).is_ok());
             if remote_refs != *target_refs && !is_atomic {
                 marker.mark_repository(&description, remote_refs.is_empty())?;
             }

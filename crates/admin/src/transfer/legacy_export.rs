@@ -3,16 +3,18 @@
 //! An interrupted export may have left `STEM.bundle.new`. The checksum in `STEM.json` tells which bundle is valid.
 
 use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use refquorum_config::read_text;
 use serde::Deserialize;
 
-use super::generation::{FORMAT_VERSION, FileEntry, Generation, Manifest};
+use super::generation::{FORMAT_VERSION, FileEntry, Generation, Manifest, compute_checksum};
 use super::is_path_present;
 use super::recorded_settings::RecordedSettings;
 use crate::client::RepositorySettings;
+use crate::synced_file::write_and_sync;
 
 /// Has one export directory per repository whose name another one had taken. It is not a valid owner.
 pub(super) const REPLACED_DIRECTORY: &str = "@replaced";
@@ -106,9 +108,25 @@ impl<'a> LegacyExport<'a> {
     pub fn duplicate_files(&self, target: &LegacyExport) -> Result<()> {
         for extension in EXTENSIONS {
             let (source, target) = (self.get_path(extension), target.get_path(extension));
-            if is_path_present(&source)? && fs::hard_link(source.canonicalize()?, &target).is_err() {
-                fs::copy(&source, &target)?;
-                File::open(&target)?.set_modified(fs::metadata(&source)?.modified()?)?;
+            if is_path_present(&source)? {
+                duplicate_file(&source, &target)
+                    .with_context(|| format!("cannot write {}", target.display()))?;
+            }
+        }
+        self.compare_files(target)
+    }
+
+    /// Fails if a file differs from the one with the same extension in `copy`.
+    pub fn compare_files(&self, copy: &LegacyExport) -> Result<()> {
+        for extension in EXTENSIONS {
+            let (source, target) = (self.get_path(extension), copy.get_path(extension));
+            if is_path_present(&source)? && is_path_present(&target)? {
+                let is_equal = has_equal_content(&source, &target);
+                let (source, target) = (source.display(), target.display());
+                ensure!(
+                    is_equal.with_context(|| format!("cannot compare {source} with {target}"))?,
+                    "{source} differs from its copy {target}"
+                );
             }
         }
         Ok(())
@@ -123,4 +141,22 @@ impl<'a> LegacyExport<'a> {
         }
         Ok(())
     }
+}
+
+fn duplicate_file(source: &Path, target: &Path) -> Result<()> {
+    let mut source_file = File::open(source)?;
+    if fs::hard_link(source.canonicalize()?, target).is_ok() {
+        return Ok(source_file.sync_all()?);
+    }
+    let metadata = source_file.metadata()?;
+    write_and_sync(&File::create_new(target)?, |mut file| {
+        file.set_permissions(metadata.permissions())?;
+        io::copy(&mut source_file, &mut file)?;
+        Ok(file.set_modified(metadata.modified()?)?)
+    })
+}
+
+fn has_equal_content(first_path: &Path, second_path: &Path) -> Result<bool> {
+    let (first, second) = (File::open(first_path)?, File::open(second_path)?);
+    Ok(compute_checksum(&first)? == compute_checksum(&second)?)
 }

@@ -82,17 +82,22 @@ impl<'a> TransferMarker<'a> {
         }
     }
 
+    /// Returns false if the mark `restoring` would let a repetition add a setting, which needs `--overwrite`. Any import
+    /// would clear the other mark.
+    pub fn can_mark_repository(&self, description: &RepositoryDescription) -> bool {
+        self.overwrite
+            || description.transfer_state == Some(TransferState::Restoring)
+            || version_6::is_limit_pending(description)
+            || !self.recorded_settings.is_some_and(|recorded| recorded.has_additional_setting(description))
+    }
+
     /// Marks an existing repository. Also removes a size limit that the transfer replaces.
     pub fn mark_repository(&self, description: &RepositoryDescription, is_empty: bool) -> Result<()> {
         let request = match description.transfer_state {
             _ if self.overwrite && self.recorded_settings.is_some() => {
                 json!({"transfer_state": TransferState::Restoring, "max_stored_size": null})
             }
-            // This state lets a repetition change the settings, which needs --overwrite if they differ.
-            None | Some(TransferState::Importing)
-                if self.kind == TransferKind::Restore
-                    && self.recorded_settings.is_none_or(|recorded| recorded.is_restored(description)) =>
-            {
+            None | Some(TransferState::Importing) if self.kind == TransferKind::Restore => {
                 json!({"transfer_state": TransferState::Restoring})
             }
             None => json!({"transfer_state": TransferState::Importing}),

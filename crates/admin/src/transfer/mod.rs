@@ -14,6 +14,7 @@ mod generation_store;
 mod git;
 pub(crate) mod import;
 mod legacy_export;
+mod loose_refs;
 mod marker;
 mod omissions;
 pub(crate) mod prune;

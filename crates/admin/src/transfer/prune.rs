@@ -41,17 +41,18 @@ pub(crate) fn prune_exports(
     let directory_lock = DirectoryLock::lock_directory(export_directory)?;
     let prune_repository = |entry: &ExportedName, bar: &ProgressBar| {
         let store = GenerationStore::new(export_directory, &entry.path_name);
-        let writer = store.lock_store(&directory_lock, bar)?;
-        let numbers = store.list_numbers()?;
-        let removable_numbers = select_removable_numbers(&store, &numbers, *retention, confirmed_time)
-            .context("no generation is deleted")?;
-        writer.remove_migrated_files()?;
-        removable_numbers.iter().rev().try_for_each(|number| writer.remove_generation(*number))?;
-        let status = if removable_numbers.is_empty() { "unchanged" } else { "pruned" };
-        Ok(Outcome::from_success(
-            status,
-            format!("deleted {} of {} generations", removable_numbers.len(), numbers.len()),
-        ))
+        store.run_removal(&directory_lock, bar, |writer| {
+            let numbers = store.list_numbers()?;
+            let removable_numbers = select_removable_numbers(&store, &numbers, *retention, confirmed_time)
+                .context("no generation is deleted")?;
+            writer.remove_migrated_files()?;
+            removable_numbers.iter().rev().try_for_each(|number| writer.remove_generation(*number))?;
+            let status = if removable_numbers.is_empty() { "unchanged" } else { "pruned" };
+            Ok(Outcome::from_success(
+                status,
+                format!("deleted {} of {} generations", removable_numbers.len(), numbers.len()),
+            ))
+        })
     };
     parallelism.process_repositories(output, &names, |entry| &entry.name, prune_repository)
 }

@@ -39,6 +39,16 @@ impl RecordedSettings {
             && self.allow_fsck_errors == allow_fsck_errors
     }
 
+    /// Returns whether a setting has its default value in `description`, and another one here.
+    pub fn has_additional_setting(&self, description: &RepositoryDescription) -> bool {
+        let Self { max_stored_size, write_rules, allow_fsck_errors } = Self::from_description(description);
+        let has_rules =
+            |rules: &Option<WriteRules>| rules.as_ref().is_some_and(|rules| *rules != WriteRules::default());
+        (self.max_stored_size.is_some() && max_stored_size.is_none())
+            || (has_rules(&self.write_rules) && !has_rules(&write_rules))
+            || (self.allow_fsck_errors && !allow_fsck_errors)
+    }
+
     /// Returns whether a restore has nothing to change in `description`. Nothing clears `allow_fsck_errors`.
     pub fn is_restored(&self, description: &RepositoryDescription) -> bool {
         let Self { max_stored_size, write_rules, allow_fsck_errors } = Self::from_description(description);

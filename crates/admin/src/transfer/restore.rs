@@ -38,8 +38,8 @@ pub struct RestoreArguments {
 }
 
 impl RestoreArguments {
-    /// An unreadable generation is an error, because an older one would silently lack updates. So is a `time`
-    /// that a pruned generation may have covered, because the restore would silently lack the repository.
+    /// An unreadable generation that may have been complete at `time` is an error, because an older one would silently
+    /// lack updates. So is a `time` that a pruned generation may have covered.
     fn select_generation(&self, store: &GenerationStore) -> Result<Option<u64>> {
         let numbers = store.list_numbers()?;
         let Some(time) = self.time else {
@@ -47,10 +47,31 @@ impl RestoreArguments {
                 |number: &u64| self.generation_number.is_none_or(|expected| *number == expected);
             return Ok(numbers.into_iter().rfind(is_selected));
         };
+        // The oldest unreadable generation so far. If it was incomplete at `time`, so were all later ones.
+        let mut unreadable = None;
         for (index, &number) in numbers.iter().enumerate().rev() {
-            let generation = store.read_generation(number)?;
+            let generation = match store.read_generation(number) {
+                Ok(generation) => generation,
+                Err(error) => {
+                    let message = format!(
+                        "generation {number} may have been complete at the time of --at: pass --generation instead"
+                    );
+                    unreadable = Some((number, error.context(message)));
+                    continue;
+                }
+            };
             if !generation.is_complete_at(time)? {
+                // Only a modification time dates a generation without a manifest file.
+                if generation.manifest_xxh3_128.is_some() && generation.manifest.earliest_completed_at > time
+                {
+                    unreadable = None;
+                }
                 continue;
+            }
+            if let Some((unreadable_number, error)) = unreadable
+                && !store.is_written_after(unreadable_number, time, &generation)?
+            {
+                return Err(error);
             }
             ensure!(
                 numbers.get(index + 1).is_none_or(|next_number| *next_number == number + 1),
@@ -66,6 +87,9 @@ impl RestoreArguments {
                 );
             }
             return Ok(Some(number));
+        }
+        if let Some((_, error)) = unreadable {
+            return Err(error);
         }
         if let Some(&number) = numbers.first() {
             let manifest = store.read_generation(number)?.manifest;

@@ -1,9 +1,11 @@
 //! The sources of an import, and the file that lists them.
 
 use std::collections::HashMap;
+use std::ffi::OsString;
 use std::fs;
 use std::io::ErrorKind;
-use std::path::Path;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::Engine;
@@ -28,6 +30,14 @@ impl Source {
         let location = std::path::absolute(path)?.into_os_string().into_string();
         let location = location.ok().with_context(|| format!("path {} is not UTF-8", path.display()))?;
         Ok(Self { location, authorization: None, user_name: None, is_internal: true })
+    }
+
+    /// Returns `None` for a source on a server. Git ignores the host of a `file` URL.
+    pub fn get_local_path(&self) -> Option<PathBuf> {
+        let Some(rest) = self.location.strip_prefix("file://") else {
+            return self.location.starts_with('/').then(|| self.location.clone().into());
+        };
+        Some(OsString::from_vec(percent_decode_str(&rest[rest.find('/')?..]).collect()).into())
     }
 
     /// Git fails for a path that cannot be examined.
