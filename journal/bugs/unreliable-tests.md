@@ -78,3 +78,9 @@ It then passed 24 of 24 runs. A variant that only killed and restarted one node,
 
 The manual describes both answers, and the test excused only a third of this kind, the unfinished erasure. It now excuses all three, and only during an outage; 803 further restarts, also beside 0.6.0, then passed.
 Turning the first into a rejection would bring B45 back. That the CI failure was one of the two is likely, but unproven; CI now repeats failed assertions at its end.
+
+## `leaves_no_process_and_reopens_with_its_data_ports_and_token`
+
+- **Symptom:** Once, beside many other clusters, the reopening failed with "Address already in use".
+- **Likely cause,** not reproduced: after a SIGKILL of `dev up`, its nodes still listened when the launcher tried to reserve their ports. Those stayed unreserved until the reopening, so a new cluster could take one.
+- **Fix:** The launcher waits until it can reserve each port. The test is unchanged.

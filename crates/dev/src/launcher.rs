@@ -17,6 +17,9 @@ use crate::process::spawn_dependent_process;
 use crate::readiness::POLL_INTERVAL;
 use crate::state::ClusterState;
 
+/// The nodes of a killed `dev up` listen until the kernel has ended them too.
+const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// A running `dev up`, which stops when this value is dropped or this process exits.
 #[derive(Debug)]
 pub struct ClusterProcess {
@@ -79,16 +82,20 @@ impl ClusterProcess {
     }
 
     fn end_process(&mut self, signal: Signal) -> Result<ExitStatus> {
+        let mut release_timeout = Duration::ZERO;
         if self.child.try_wait()?.is_none() {
             kill_process(Pid::from_child(&self.child), signal)?;
+            release_timeout = PORT_RELEASE_TIMEOUT;
         }
         let status = self.child.wait()?;
+        let deadline = Instant::now() + release_timeout;
         let layout = Layout { directory: self.get_directory().into() };
         for node in ClusterState::read_file(&layout).ok().flatten().into_iter().flat_map(|state| state.nodes)
         {
             for port in [node.http_port, node.peer_port, node.proxy_port] {
-                // A killed node may still listen.
-                let _ = self.ports.reserve_port(port);
+                while self.ports.reserve_port(port).is_err() && Instant::now() < deadline {
+                    thread::sleep(Duration::from_millis(1));
+                }
             }
         }
         Ok(status)
