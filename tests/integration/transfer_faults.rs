@@ -249,3 +249,15 @@ fn import_lists_a_symbolic_ref_without_a_target() {
         );
     }
 }
+
+#[test]
+fn import_ignores_files_below_refs_that_are_no_refs() {
+    let (cluster, local) = (TestCluster::get_shared(), GitRepository::create_empty());
+    local.commit_file("file", "1");
+    let oid = local.run_git(&["rev-parse", "main"]);
+    for name in ["topic.lock", ".hidden"] {
+        fs::write(local.get_path().join(".git/refs/heads").join(name), &oid).unwrap();
+    }
+    expect_success(&mut create_import(&cluster, "other-files/a", local.get_path()));
+    assert_eq!(cluster.open_remote("other-files/a").list_refs(WEST_1), local.list_refs());
+}

@@ -75,7 +75,8 @@ pub(super) fn check_no_reverted_push(
         };
         if let Some(oid) = find_removed_oid(clone, old_oid, new_oid, &lost_oids, import.bar)? {
             bail!(
-                "a forced update has removed {oid} from {name}: reset it in the source too, or update it with `git push`"
+                "a forced update has removed {oid} from {name}, and the update may restore it or an ancestor: reset the ref in \
+                 the source too, or update it with `git push`"
             );
         }
         Ok(())
