@@ -84,3 +84,9 @@ Turning the first into a rejection would bring B45 back. That the CI failure was
 - **Symptom:** Once, beside many other clusters, the reopening failed with "Address already in use".
 - **Likely cause,** not reproduced: after a SIGKILL of `dev up`, its nodes still listened when the launcher tried to reserve their ports. Those stayed unreserved until the reopening, so a new cluster could take one.
 - **Fix:** The launcher waits until it can reserve each port. The test is unchanged.
+
+## `repeats_no_change_of_settings_whose_outcome_is_unknown`
+
+- **Symptom:** Once, beside other tests, the mock server read bytes that were not UTF-8 from its first connection.
+- **Likely cause,** not reproduced: a node of another test called the former ephemeral port of a stopped peer with TLS.
+- **Fix:** The mock listens on 127.0.0.2, which no node uses. The assertions are unchanged.

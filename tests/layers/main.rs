@@ -78,6 +78,7 @@ const SERVER_LAYERS: Layers = &[
     &["connection"],
     &["token"],
     &["error"],
+    &["error_message"],
 ];
 
 fn check_crate(crate_name: &str, layers: Layers) {

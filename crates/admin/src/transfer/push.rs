@@ -275,7 +275,8 @@ mod tests {
     #[test]
     fn repeats_no_change_of_settings_whose_outcome_is_unknown() {
         for cluster_version in [6, 7] {
-            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            // The nodes of other tests keep calling the former ports of their stopped peers on 127.0.0.1.
+            let listener = std::net::TcpListener::bind("127.0.0.2:0").unwrap();
             let urls = vec![format!("http://{}", listener.local_addr().unwrap())];
             let client = Client::new(refquorum_client::create_agent(None).unwrap(), urls, "token".into());
             let server = std::thread::spawn(move || {
