@@ -4,5 +4,6 @@
 - **Symptom:** With `/dev/vmclock0` present but not readable, as for the unit's user without a udev rule, the node logged one warning. After a resumed memory snapshot, a read returned the parent of an acknowledged commit.
 - **Cause:** Every error of the default device counted as a machine without a counter.
 - **Fix:** Only an absent device, or one whose flags say that it has no counter, lets the node start without it. Any other error ends the start, and names the new `deploy/60-refquorum.rules`.
+- **Regression:** A review found that `dev up` no longer started for an ordinary user in such a machine. It now sets `REFQUORUM_DEV_NODE`, with which the error is a warning. A key in the node's file would break `dev up --binary` with an earlier release.
 - **Cost:** An upgraded node in such a machine does not start until the rule is installed. Neither the rule nor a real device was run.
-- **Tests:** `refquorum-cluster`, `vm_generation::tests::starts_without_a_counter_only_if_the_machine_has_none`.
+- **Tests:** `refquorum-cluster`, `vm_generation::tests::starts_without_a_counter_only_if_the_machine_has_none`; `resumed_snapshots::only_a_node_of_a_dev_cluster_starts_beside_an_unreadable_counter`.

@@ -4,6 +4,7 @@
 - **Symptom:** `{"id", "expires_at": 0}` got 204. After the next revocation of any token, the first one worked again.
 - **Cause:** The request's `expires_at` took precedence over the expiry in the id, so the next sweep pruned the entry.
 - **Fix:** `expires_at` beside one id is ignored, and in a list it can only lengthen an entry. The log and the list of version 6 also raise each entry to the expiry in its id, which covers stored entries and those from a node of 0.7.0. An entry that is already pruned is gone, so the changelog asks to repeat such revocations.
+- **Regression:** A review found that during a rolling upgrade, only the nodes of 0.7.0 pruned such an entry, so the nodes disagreed about the token. A corrected entry now counts as uncommitted, and another batch gives every node its true expiry.
 - **Not covered:** An id from before 0.5.0 has no expiry. In a list, which a restore sends, its `expires_at` is still trusted.
 - **Cost:** A single id from before 0.5.0 stays in the log permanently.
-- **Tests:** `revocation::revocation_by_id_lasts_whatever_its_expiry_says`; `refquorum-membership`, `keeps_an_entry_that_was_stored_with_a_false_expiry`.
+- **Tests:** `revocation::revocation_by_id_lasts_whatever_its_expiry_says`; `refquorum-membership`, `keeps_an_entry_that_was_stored_with_a_false_expiry` and `commits_the_correction_of_a_false_expiry_once`.

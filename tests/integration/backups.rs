@@ -953,6 +953,29 @@ fn write_long_refs(local: &GitRepository, prefix: &str, ref_count: usize) {
 }
 
 #[test]
+fn overwrite_at_the_ref_limit_moves_branches_into_directories_of_their_names() {
+    const BRANCH_COUNT: usize = 600;
+    let (cluster, local) =
+        (TestCluster::start_private(&["--set=limits.max_refs_size=8MiB"]), GitRepository::create_empty());
+    local.commit_file("file", "1");
+    let create_commit =
+        |index: usize| local.run_git(&["commit-tree", "-m", &index.to_string(), "main^{tree}"]);
+    let oids: Vec<_> = (0..BRANCH_COUNT).map(create_commit).collect();
+    // About 55 KB remain, and the staging refs need 74 KB.
+    write_long_refs(&local, "refs/a", 7975);
+    let path = local.get_path().join(".git/packed-refs");
+    let long_refs = fs::read_to_string(&path).unwrap();
+    for suffix in ["", "/x"] {
+        let format_line =
+            |(index, oid): (usize, &String)| format!("{} refs/heads/{index}{suffix}\n", oid.trim());
+        fs::write(&path, long_refs.clone() + &String::from_iter(oids.iter().enumerate().map(format_line)))
+            .unwrap();
+        expect_success(&mut create_import(&cluster, "moved/a --overwrite", local.get_path()));
+    }
+    assert!(cluster.open_remote("moved/a").wait_for_refs(WEST_1) == local.list_refs());
+}
+
+#[test]
 fn overwrite_at_the_ref_limit_keeps_a_renamed_branch_until_its_new_name_exists() {
     let (cluster, local, directory) = (
         TestCluster::start_private(&["--set=limits.max_refs_size=8MiB"]),

@@ -5,7 +5,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -573,6 +573,53 @@ fn files_of_release_0_6_in_a_copy_without_deletions_supersede_no_generation() {
 }
 
 /// An export of release 0.7.0 into such a copy has moved those files into the next number.
+/// Dates `path` after all other files, whatever the resolution of the file system's clock.
+fn advance_modification_time(path: &Path, seconds: u64) {
+    let time = SystemTime::now() + Duration::from_secs(seconds);
+    fs::File::open(path).unwrap().set_modified(time).unwrap();
+}
+
+#[test]
+fn repeated_export_of_release_0_6_blocks_no_backup_of_an_unchanged_repository() {
+    let cluster = TestCluster::get_shared();
+    for has_manifest in [false, true] {
+        let backup = Backup::new(&cluster);
+        let expected = backup.push_commit(10);
+        backup.write_legacy_export("bundle");
+        if has_manifest {
+            // That release does not record this setting.
+            backup
+                .remote
+                .call_api(EAST_1, "PATCH", "", &json!({"allow_fsck_errors": true}))
+                .expect_status(200);
+        }
+        backup.run_command("export . NAME");
+        backup.write_legacy_export("bundle");
+        advance_modification_time(&backup.get_legacy_path("json"), 10);
+        assert_contains(&backup.run_command("restore ."), "unchanged");
+        assert_contains(&backup.run_command("export . NAME"), "unchanged");
+        assert!(!backup.get_legacy_path("json").exists());
+        assert_eq!(backup.list_numbers().len(), 1 + usize::from(has_manifest));
+        assert_eq!(backup.restore_refs(""), expected);
+    }
+}
+
+#[test]
+fn files_of_release_0_6_supersede_generation_0_only_if_it_has_its_original_time() {
+    let cluster = TestCluster::get_shared();
+    let backup = Backup::new(&cluster);
+    backup.push_commit(10);
+    backup.write_legacy_export("bundle");
+    backup.run_command("export . NAME");
+    let expected = backup.push_commit(10);
+    backup.write_legacy_export("bundle");
+    advance_modification_time(&backup.get_legacy_path("json"), 20);
+    assert_eq!(backup.restore_refs(""), expected);
+
+    advance_modification_time(&backup.list_generations()[0].join("export.json"), 10);
+    assert_contains(&expect_failure(&mut backup.create_command("restore .")), "cannot tell whether");
+}
+
 #[test]
 fn restore_by_time_rejects_outdated_files_of_release_0_6_in_a_later_generation() {
     let cluster = TestCluster::get_shared();
@@ -743,5 +790,21 @@ fn shard_exports_a_renamed_repository_whose_generation_it_supersedes() {
     }
     assert_contains(&export_shard(&directory, 1 - first_index), "superseded/old");
     assert_eq!(restore_with_stock_git(&find_newest_generation(&directory, "superseded/old")), expected);
-    assert!(!export_shard(&directory, 1 - first_index).contains("superseded/old"));
+    export_shard(&directory, 1 - first_index);
+    assert_eq!(list_generations(&directory, "superseded/old").len(), 1);
+
+    // The repository returns to a name that has an outdated generation of it.
+    for line in ["rename superseded/app superseded/next", "rename superseded/old superseded/app"] {
+        cluster.run_admin(&format!("repo {line}"));
+    }
+    let oid = cluster
+        .open_remote("superseded/app")
+        .create_commit(EAST_1, &build_file_commit("refs/heads/new", None, "1"));
+    export_shard(&directory, first_index);
+    for line in ["rename superseded/app superseded/old", "rename superseded/next superseded/app"] {
+        cluster.run_admin(&format!("repo {line}"));
+    }
+    export_shard(&directory, 1 - first_index);
+    let actual = restore_with_stock_git(&find_newest_generation(&directory, "superseded/old"));
+    assert_eq!(actual.get("refs/heads/new"), Some(&oid));
 }

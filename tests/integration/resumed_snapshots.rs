@@ -2,8 +2,10 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::process::Command;
 
 use crate::harness::*;
+use crate::transfer::write_script;
 
 const COUNTER_OFFSET: u64 = 104;
 
@@ -33,4 +35,20 @@ fn node_stops_voting_after_a_change_of_the_generation_until_it_has_merged() {
     [WEST_2, FAR_1].iter().for_each(|node_name| cluster.start_node(node_name).unwrap());
     cluster.wait_until_ready(EAST_1, TIMEOUT).unwrap();
     assert_eq!(remote.wait_for_refs(EAST_1)[MAIN], oid);
+}
+
+#[test]
+fn only_a_node_of_a_dev_cluster_starts_beside_an_unreadable_counter() {
+    let (cluster, directory) = (TestCluster::start_private(&["--set", "group_count=8"]), create_directory());
+    let wrapper = directory.path().join("refquorum");
+    // With `-D`, the node keeps the id of this process.
+    let options = "-D -qq -o /dev/null -P /dev/vmclock0 -e inject=openat:error=EACCES";
+    write_script(&wrapper, &format!("#!/bin/sh\nexec strace {options} '{EXECUTABLE}' \"$@\""));
+    cluster.kill_nodes(&[EAST_1]);
+    let mut node = Command::new(&wrapper);
+    node.args(["node", "--config"]).arg(cluster.get_config_file(EAST_1));
+    assert_contains(&expect_failure(&mut node), "cannot read the generation counter");
+
+    expect_success(cluster.create_admin_command("dev start east-1").arg("--binary").arg(&wrapper));
+    cluster.wait_until_ready(EAST_1, TIMEOUT).unwrap();
 }

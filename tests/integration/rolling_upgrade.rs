@@ -265,6 +265,7 @@ fn upgrades_node_by_node_without_a_failed_request() {
     assert_version(&cluster, &NODES, get_released_version());
     run.replace_binary(EAST_1, "TERM", &get_released_binary());
     assert_contains(&expect_refused_upgrade(&cluster, FAR_1), "east-1 runs an older release");
+    assert!(!spawn_upgrade(&cluster).wait().unwrap().success());
     assert_contains(
         &cluster.run_admin("cluster status"),
         &format!("cluster version {},", get_released_version()),

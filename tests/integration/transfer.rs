@@ -33,11 +33,14 @@ pub fn wrap_git(command: &mut Command, directory: &Path, hook: &str) {
     let script = format!(
         "#!/bin/sh\ndirectory=$(dirname \"$0\")\necho \"$@\" >>\"$directory/arguments\"\n{hook}\nPATH=$REAL_PATH exec git \"$@\"\n"
     );
-    // A child process writes the script. A descriptor of this process could leak into a concurrent fork (ETXTBSY).
-    let script_file = directory.join("git");
-    expect_success(Command::new("sh").args(["-c", "printf %s \"$0\" >\"$1\"", &script]).arg(&script_file));
-    fs::set_permissions(script_file, fs::Permissions::from_mode(0o755)).unwrap();
+    write_script(&directory.join("git"), &script);
     command.env("PATH", format!("{}:{path}", directory.display())).env("REAL_PATH", path);
+}
+
+/// A child process writes the file. A descriptor of this process could leak into a concurrent fork (ETXTBSY).
+pub fn write_script(script_file: &Path, script: &str) {
+    expect_success(Command::new("sh").args(["-c", "printf %s \"$0\" >\"$1\"", script]).arg(script_file));
+    fs::set_permissions(script_file, fs::Permissions::from_mode(0o755)).unwrap();
 }
 
 #[test]

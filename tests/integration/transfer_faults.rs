@@ -92,11 +92,15 @@ fn keeps_the_files_of_release_0_6_beside_their_incomplete_copy() {
     let generation = backup.directory.path().join(format!("{}@generations/00000000", backup.remote.name));
     fs::create_dir_all(&generation).unwrap();
     fs::copy(backup.get_legacy_path("json"), generation.join("export.json")).unwrap();
+    let assert_files_kept = |expected| {
+        for line in ["export . NAME", "prune-exports . --keep 0s"] {
+            assert_contains(&expect_failure(&mut backup.create_command(line)), expected);
+            assert!(backup.get_legacy_path("bundle").exists());
+        }
+    };
+    assert_files_kept("export.bundle: No such file");
     fs::write(generation.join("export.bundle"), "").unwrap();
-    for line in ["export . NAME", "prune-exports . --keep 0s"] {
-        assert_contains(&expect_failure(&mut backup.create_command(line)), "differs from its copy");
-        assert!(backup.get_legacy_path("bundle").exists());
-    }
+    assert_files_kept("differs from its copy");
 }
 
 #[test]

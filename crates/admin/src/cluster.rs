@@ -422,7 +422,13 @@ pub(crate) fn run_cluster_command(client: &Client, output: Output, command: Clus
         }
         ClusterCommand::Upgrade => {
             let response: Value = client.call_api(Method::POST, "cluster/upgrade", &Value::Null)?;
-            let version = &response["cluster_version"];
+            let (version, expected) =
+                (ClusterVersion::deserialize(&response["cluster_version"])?, ClusterVersion::NEWEST);
+            ensure!(
+                version >= expected,
+                "cluster_version={version}, expected {expected}: the node that has answered runs an earlier release, so \
+                 upgrade it and repeat the command"
+            );
             return output.print_result(&response, format_args!("cluster version {version} is active"));
         }
         ClusterCommand::CanStop { node_names } => return check_stop(client, output, &node_names),

@@ -20,3 +20,6 @@ pub use node::{
 pub use request_signature::SIGNATURE_HEADER;
 pub use token_keys::{KeyFingerprint, TokenKey, TokenKeys};
 pub use validation::validate_name;
+
+/// `dev up` sets this environment variable for its nodes. Unlike a key of their file, earlier releases ignore it.
+pub const DEV_NODE_VARIABLE: &str = "REFQUORUM_DEV_NODE";

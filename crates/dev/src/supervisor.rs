@@ -140,6 +140,7 @@ impl Supervisor {
         let log_file = File::options().create(true).append(true).open(self.layout.get_log_file(node_name))?;
         let mut command = Command::new(&executable);
         command.args(["node", "--config"]).arg(self.layout.get_config_file(node_name));
+        command.env(refquorum_config::DEV_NODE_VARIABLE, "1");
         // Through its standard input, an empty file, the node holds the directory's lock until it exits.
         command.stdin(self.lock_file.try_clone()?).stdout(log_file.try_clone()?).stderr(log_file);
         let index = self.state.nodes.iter().take_while(|node| node.name != node_name).count();

@@ -103,19 +103,10 @@ pub(crate) fn export_repositories(
         let listing = selection.list_owned_ids(client)?.into_iter();
         pending_ids =
             listing.filter(|(_, id)| required_ids.contains(id) && !covered_ids.contains(id)).collect();
-        pending_ids.retain(|name, id| {
-            shard.contains_key(id) || !is_newest_id(&GenerationStore::new(export_directory, name), id)
-        });
         let Some((name, _)) = pending_ids.first_key_value() else { break };
         ensure!(listing_count < MAX_LISTING_COUNT, "{name} has no export, because it is renamed repeatedly");
     }
     result.and(export_revocations(client, export_directory, &directory_lock, clocks))
-}
-
-/// Returns false for an unreadable generation, so that the repository is exported.
-fn is_newest_id(store: &GenerationStore, id: &str) -> bool {
-    let read_id = || store.read_generation(store.list_numbers().ok()?.pop()?).ok()?.manifest.id;
-    read_id().is_some_and(|newest_id| newest_id == id)
 }
 
 /// The newest generation of a name. Its whole chain has valid checksums.

@@ -82,7 +82,7 @@ impl FileEntry {
     }
 
     /// Writes `text`, and reads it back.
-    fn create_verified_file(directory: &Path, name: &str, text: &str) -> Result<Self> {
+    pub fn create_verified_file(directory: &Path, name: &str, text: &str) -> Result<Self> {
         let entry = Self::create_file(directory, name, |output| Ok(output.write_all(text.as_bytes())?))?;
         entry.open_verified(directory)?;
         Ok(entry)
@@ -203,6 +203,23 @@ impl Generation {
     /// have stored the time of one clock.
     pub fn get_confirmed_time(&self) -> Option<SystemTime> {
         Some(self.manifest.earliest_completed_at).filter(|time| self.has_checksum && *time > UNIX_EPOCH)
+    }
+
+    /// Returns whether both have the same repository and refs, and the same settings that a release up to 0.6.0 records.
+    pub fn has_same_state(&self, other: &Self) -> Result<bool> {
+        let (first, second) = (&self.manifest, &other.manifest);
+        Ok(first.id == second.id
+            && first.name == second.name
+            && first.settings == second.settings
+            && first.recorded_settings.max_stored_size == second.recorded_settings.max_stored_size
+            && self.read_refs_checksum()? == other.read_refs_checksum()?)
+    }
+
+    fn read_refs_checksum(&self) -> Result<String> {
+        match &self.manifest.all_refs_xxh3_128 {
+            Some(checksum) => Ok(checksum.clone()),
+            None => Ok(compute_refs_checksum(&self.read_ref_changes()?)),
+        }
     }
 
     /// Fails if the clocks of the export have disagreed about that.

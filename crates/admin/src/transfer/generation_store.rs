@@ -13,20 +13,14 @@ use refquorum_types::RepositoryName;
 
 use super::export_locks::{DirectoryLock, ItemLock, create_shared_directory};
 use super::generation::{Chain, Generation, MANIFEST_FILE, REF_CHANGES_FILE};
-use super::is_path_present;
 use super::legacy_export::LegacyExport;
+use super::{is_path_present, read_modification_time};
 use crate::bulk::Selector;
 
 /// No repository name has an `@`.
 const DIRECTORY_SUFFIX: &str = "@generations";
 /// A manifest that was modified later than this after its `completed_at` is a copy without the original times.
 const MAX_MANIFEST_WRITE_DELAY: Duration = Duration::from_mins(1);
-
-fn read_modification_time(path: &Path) -> Result<SystemTime> {
-    fs::metadata(path)
-        .and_then(|metadata| metadata.modified())
-        .with_context(|| format!("cannot read {}", path.display()))
-}
 
 /// Returns the modification time of the manifest, unless that is the time of a later copy.
 fn read_original_manifest_time(generation: &Generation) -> Result<Option<SystemTime>> {
@@ -161,17 +155,19 @@ impl<'a> GenerationStore<'a> {
             return Ok(None);
         }
         // A copy of the directory that deletes no file keeps the files from before their move.
-        let metadata_file = legacy_export.get_path("json");
-        match (
-            self.find_migrated_directory(&numbers)?.is_some(),
-            self.is_modified_after(&metadata_file, newest_number)?,
-        ) {
-            (true, false) => Ok(None),
-            (false, true) => Ok(Some(newest_number + 1)),
+        let has_newest_state = || {
+            legacy_export.read_generation(0)?.has_same_state(&self.read_generation_directory(newest_number)?)
+        };
+        match (self.find_migrated_directory(&numbers)?.is_some(), self.is_legacy_export_newer(newest_number)?)
+        {
+            (true, Some(false)) => Ok(None),
+            (false, Some(true)) => Ok(Some(newest_number + 1)),
+            // That release has exported an unchanged repository again, or the order is unknown but has no effect.
+            (true, _) if has_newest_state()? => Ok(None),
             _ => bail!(
                 "cannot tell whether {} is older than generation {newest_number}: move it and its bundle to another \
                  export directory",
-                metadata_file.display()
+                legacy_export.get_path("json").display()
             ),
         }
     }
@@ -192,18 +188,20 @@ impl<'a> GenerationStore<'a> {
         Ok(None)
     }
 
-    /// Returns whether the modification times prove that `path` was written after the directory of `number`.
-    fn is_modified_after(&self, path: &Path, number: u64) -> Result<bool> {
-        let directory = self.get_generation_directory(number);
+    /// Returns whether the modification times prove that the files of an earlier release were written after the
+    /// directory of `number`, or `None` if they suggest that but may be those of a copy.
+    fn is_legacy_export_newer(&self, number: u64) -> Result<Option<bool>> {
+        let (time, directory) =
+            (self.get_legacy_export().read_modification_time()?, self.get_generation_directory(number));
         let migrated_export = LegacyExport::from_generation_directory(&directory);
         if migrated_export.has_metadata()? {
-            return Ok(
-                read_modification_time(path)? > read_modification_time(&migrated_export.get_path("json"))?
-            );
+            return match time > migrated_export.read_modification_time()? {
+                true => Ok(migrated_export.has_original_time()?.then_some(true)),
+                false => Ok(Some(false)),
+            };
         }
-        let (time, generation) =
-            (read_modification_time(path)?, Generation::read_directory(number, directory)?);
-        Ok(read_original_manifest_time(&generation)?.is_some_and(|manifest_time| time > manifest_time))
+        let manifest_time = read_original_manifest_time(&Generation::read_directory(number, directory)?)?;
+        Ok(Some(manifest_time.is_some_and(|manifest_time| time > manifest_time)))
     }
 
     /// Returns whether the modification times prove that the generation `number` was incomplete at `time`, without its
@@ -235,12 +233,21 @@ impl<'a> GenerationStore<'a> {
         Ok(numbers)
     }
 
+    /// `number` is from [`Self::list_numbers`], or the parent of such a generation.
     pub fn read_generation(&self, number: u64) -> Result<Generation> {
+        if !is_path_present(&self.get_generation_directory(number))?
+            && self.find_legacy_number()? == Some(number)
+        {
+            self.get_legacy_export().read_generation(number)
+        } else {
+            self.read_generation_directory(number)
+        }
+    }
+
+    fn read_generation_directory(&self, number: u64) -> Result<Generation> {
         let directory = self.get_generation_directory(number);
         let migrated_export = LegacyExport::from_generation_directory(&directory);
-        if self.find_legacy_number()? == Some(number) {
-            self.get_legacy_export().read_generation(number)
-        } else if migrated_export.has_metadata()? {
+        if migrated_export.has_metadata()? {
             migrated_export.read_generation(number)
         } else {
             Generation::read_directory(number, directory)
@@ -343,7 +350,7 @@ impl StoreWriter<'_> {
         if migrated_export.has_metadata()? {
             // Release 0.7.0 may have published an incomplete copy.
             legacy_export
-                .compare_files(&migrated_export)
+                .verify_copy(&migrated_export)
                 .context("the files of an earlier release are kept: move them to another export directory")?;
             legacy_export.remove_files()?;
         }

@@ -5,14 +5,15 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use refquorum_config::read_text;
 use serde::Deserialize;
 
-use super::generation::{FORMAT_VERSION, FileEntry, Generation, Manifest, compute_checksum};
-use super::is_path_present;
+use super::generation::{Chain, FORMAT_VERSION, FileEntry, Generation, Manifest, compute_checksum};
 use super::recorded_settings::RecordedSettings;
+use super::{is_path_present, read_modification_time};
 use crate::client::RepositorySettings;
 use crate::synced_file::write_and_sync;
 
@@ -20,6 +21,8 @@ use crate::synced_file::write_and_sync;
 pub(super) const REPLACED_DIRECTORY: &str = "@replaced";
 /// The stem of the files after their move into a generation.
 const MIGRATED_STEM: &str = "export";
+/// In a generation, this file has the modification time of `export.json` after the move. Release 0.7.0 wrote none.
+const TIME_EXTENSION: &str = "time";
 /// The first file is removed last, because only it shows that the others belong to a generation.
 const EXTENSIONS: [&str; 3] = ["json", "bundle", "bundle.new"];
 
@@ -73,7 +76,7 @@ impl<'a> LegacyExport<'a> {
         let is_new_bundle_valid =
             bundle_xxh3_128.is_some() && new_bundle.open_verified(self.directory).is_ok();
         let bundle = if is_new_bundle_valid { new_bundle } else { bundle };
-        let completed_at = fs::metadata(&path)?.modified()?;
+        let completed_at = self.read_modification_time()?;
         let manifest = Manifest {
             format_version: FORMAT_VERSION,
             name,
@@ -113,11 +116,42 @@ impl<'a> LegacyExport<'a> {
                     .with_context(|| format!("cannot write {}", target.display()))?;
             }
         }
+        let time = humantime::format_rfc3339_nanos(target.read_modification_time()?.max(UNIX_EPOCH));
+        let name = format!("{}.{TIME_EXTENSION}", target.stem);
+        FileEntry::create_verified_file(target.directory, &name, &time.to_string())?;
         self.compare_files(target)
     }
 
+    pub fn read_modification_time(&self) -> Result<SystemTime> {
+        read_modification_time(&self.get_path("json"))
+    }
+
+    /// Returns whether the recorded time proves that no copy has reset the modification time of a moved `STEM.json`.
+    pub fn has_original_time(&self) -> Result<bool> {
+        let path = self.get_path(TIME_EXTENSION);
+        if !is_path_present(&path)? {
+            return Ok(false);
+        }
+        let recorded_time = humantime::parse_rfc3339(&read_text(&path)?)
+            .with_context(|| format!("invalid file {}", path.display()))?;
+        // A copy that preserves the time may truncate it.
+        Ok(self.read_modification_time()? <= recorded_time)
+    }
+
+    /// Fails unless `copy` can replace these files.
+    pub fn verify_copy(&self, copy: &LegacyExport) -> Result<()> {
+        self.compare_files(copy)?;
+        // `copy` has lost such a file, or an interrupted export has added it.
+        for extension in EXTENSIONS {
+            if is_path_present(&self.get_path(extension))? && !is_path_present(&copy.get_path(extension))? {
+                return Chain(vec![copy.read_generation(0)?]).verify_bundles();
+            }
+        }
+        Ok(())
+    }
+
     /// Fails if a file differs from the one with the same extension in `copy`.
-    pub fn compare_files(&self, copy: &LegacyExport) -> Result<()> {
+    fn compare_files(&self, copy: &LegacyExport) -> Result<()> {
         for extension in EXTENSIONS {
             let (source, target) = (self.get_path(extension), copy.get_path(extension));
             if is_path_present(&source)? && is_path_present(&target)? {

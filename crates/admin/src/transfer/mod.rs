@@ -28,6 +28,7 @@ mod upload;
 mod version_6;
 
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
@@ -63,4 +64,10 @@ impl TransferArguments {
         TempDir::with_prefix_in("refquorum-", &parent)
             .with_context(|| format!("cannot create a directory in {}", parent.display()))
     }
+}
+
+fn read_modification_time(path: &Path) -> Result<SystemTime> {
+    fs::metadata(path)
+        .and_then(|metadata| metadata.modified())
+        .with_context(|| format!("cannot read {}", path.display()))
 }

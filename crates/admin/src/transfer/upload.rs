@@ -93,9 +93,9 @@ impl Upload<'_> {
             false => self.send_refs(&refs, true),
         };
         let result = match result {
-            Err(error) if is_push_too_large(&error) => {
-                (self.stage_oids(refs.iter().map(|(_, oid)| *oid))).and_then(|()| self.send_refs(&refs, true))
-            }
+            Err(error) if is_push_too_large(&error) => (self
+                .stage_oids(refs.iter().map(|(_, oid)| *oid), false))
+            .and_then(|()| self.send_refs(&refs, true)),
             result => result,
         };
         let deletion_result = self.delete_staging_refs(source_refs);
@@ -113,7 +113,7 @@ impl Upload<'_> {
         let obsolete_oids: HashSet<_> = obsolete_refs.map(|(_, oid)| oid).collect();
         free_refs.sort_by_key(|(_, oid)| !obsolete_oids.contains(oid));
         self.push_refs(&free_refs, is_full)?;
-        self.stage_oids(blocked_refs.iter().map(|(_, oid)| *oid))?;
+        self.stage_oids(blocked_refs.iter().map(|(_, oid)| *oid), is_full)?;
         self.set_default_branch(&self.select_interim_branch(source_refs, default_branch))?;
         self.delete_refs(|name, oid| !source_refs.contains_key(name) && !is_staging_ref(name, oid))?;
         self.set_default_branch(default_branch)?;
@@ -188,10 +188,10 @@ impl Upload<'_> {
         source_refs.iter().filter(|(name, oid)| self.remote_refs.get(*name) != Some(oid)).collect()
     }
 
-    fn stage_oids<'a>(&mut self, oids: impl Iterator<Item = &'a String>) -> Result<()> {
+    fn stage_oids<'a>(&mut self, oids: impl Iterator<Item = &'a String>, is_full: bool) -> Result<()> {
         let mut refs: RefMap = oids.map(|oid| (format!("{STAGING_PREFIX}{oid}"), oid.clone())).collect();
         refs.retain(|name, _| !self.remote_refs.contains_key(name));
-        self.push_refs(&refs.iter().collect::<Vec<_>>(), false)
+        self.push_refs(&refs.iter().collect::<Vec<_>>(), is_full)
     }
 
     fn push_refs(&mut self, refs: &[(&String, &String)], is_full: bool) -> Result<()> {
@@ -219,7 +219,7 @@ impl Upload<'_> {
                     self.push.list_new_commits(&self.build_updates(refs), self.remote_refs.values())?;
                 let middle_oid = commits.lines().nth(commits.lines().count() / 2).map(String::from);
                 if let Some(oid) = middle_oid.filter(|oid| oid != *new_oid) {
-                    self.stage_oids(std::iter::once(&oid))?;
+                    self.stage_oids(std::iter::once(&oid), is_full)?;
                     return self.push_batch(refs, is_full);
                 }
                 // The deltas within one commit can exceed `max_expanded_size`.

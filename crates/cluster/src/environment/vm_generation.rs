@@ -7,6 +7,7 @@ use std::io::{self, ErrorKind, Read};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use refquorum_config::DEV_NODE_VARIABLE;
 use rustix::mm::{MapFlags, ProtFlags};
 
 use crate::StartError;
@@ -42,7 +43,14 @@ impl VmGeneration {
             Some(path) => Self::open_file(path)
                 .map(Some)
                 .map_err(|source| StartError::File { path: path.into(), source }),
-            None => Self::open_optional(DEFAULT_FILE.as_ref()),
+            None => match Self::open_optional(DEFAULT_FILE.as_ref()) {
+                // A snapshot of this machine has all nodes of its dev cluster.
+                Err(error) if std::env::var_os(DEV_NODE_VARIABLE).is_some() => {
+                    tracing::warn!(%error, "cannot detect a resumed memory snapshot");
+                    Ok(None)
+                }
+                result => result,
+            },
         }
     }
 

@@ -240,8 +240,10 @@ impl RevocationLog {
         (!self.uncommitted_ids.is_empty() || self.bounds != self.head.bounds).then(|| tokens.collect())
     }
 
-    pub(super) fn insert_entry(&mut self, (id, expires_at): RevokedToken, is_committed: bool) {
-        let expires_at = correct_expiry_time(id, expires_at);
+    pub(super) fn insert_entry(&mut self, (id, stated_time): RevokedToken, is_committed: bool) {
+        let expires_at = correct_expiry_time(id, stated_time);
+        // A node of release 0.7.0 prunes the entry by `stated_time`, so another batch must carry the correct one.
+        let is_committed = is_committed && expires_at == stated_time;
         let old_time = self.expiry_times.get(&id).copied();
         if old_time < Some(expires_at) {
             self.expiry_times.insert(id, expires_at);

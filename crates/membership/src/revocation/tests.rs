@@ -233,3 +233,17 @@ fn keeps_an_entry_that_was_stored_with_a_false_expiry() {
     let list = list.build_next_version(&empty_list, [(1, expires_at)], START_TIME, true, 0, false);
     assert!(list.unwrap().unwrap().contains_token(id, expires_at));
 }
+
+#[test]
+fn commits_the_correction_of_a_false_expiry_once() {
+    let token = (build_token_id(1, START_TIME + HOUR, None), START_TIME + HOUR);
+    let (mut log, mut loaded) = (RevocationLog::default(), RevocationLog::default());
+    let false_token = (token.0, 0);
+    commit_batch(&mut log, &[false_token], START_TIME, Duration::ZERO);
+    loaded.insert_entry(false_token, true);
+    assert_eq!([&log, &loaded].map(|log| log.list_uncommitted(10)), [Some(vec![token]), Some(vec![token])]);
+    for token in [token, false_token] {
+        commit_batch(&mut log, &[token], START_TIME, Duration::ZERO);
+        assert_eq!(log.list_uncommitted(10), None);
+    }
+}
