@@ -344,7 +344,10 @@ impl<'a> ObjectReader<'a> {
         };
         for entry in deltas.iter().rev() {
             let data = apply_delta(&cached.object.data, &self.inflate_entry(entry)?).ok();
-            let data = data.filter(|data| data.len() as u64 == entry.header.size);
+            // Release 0.7.0 could send a blob to a peer as a delta against a tree, which Git decodes as a tree.
+            let data = data.filter(|data| {
+                data.len() as u64 == entry.header.size && cached.object.kind == entry.header.kind
+            });
             cached.object.data = data.ok_or_else(|| self.report_corruption(entry))?.into();
             cached.depth = cached.depth.saturating_add(1);
             if self.caches_delta_results {

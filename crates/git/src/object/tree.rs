@@ -55,14 +55,18 @@ impl TreeEntry<'_> {
         Some((self.oid, self.mode.get_link_kind()?))
     }
 
-    /// Compares in tree order, in which the name of a directory sorts as if it ended in `/`.
+    /// Compares in tree order, in which the name of a directory sorts as if it ended in `/`. Two entries are equal only
+    /// if their names are, and both or neither is a directory, even if an imported name contains `/`.
     pub fn compare_order(&self, other: &TreeEntry<'_>) -> Ordering {
         let length = self.name.len().min(other.name.len());
-        let get_next_byte =
-            |entry: &TreeEntry<'_>| entry.name.get(length).copied().or(entry.mode.is_tree().then_some(b'/'));
         self.name[..length]
             .cmp(&other.name[..length])
-            .then_with(|| get_next_byte(self).cmp(&get_next_byte(other)))
+            .then_with(|| self.iterate_sort_key(length).cmp(other.iterate_sort_key(length)))
+            .then_with(|| other.mode.is_tree().cmp(&self.mode.is_tree()))
+    }
+
+    fn iterate_sort_key(&self, start: usize) -> impl Iterator<Item = u8> {
+        self.name[start..].iter().copied().chain(self.mode.is_tree().then_some(b'/'))
     }
 }
 
@@ -123,7 +127,8 @@ pub fn encode_tree(entries: &mut [TreeEntry<'_>]) -> Vec<u8> {
     data
 }
 
-/// A difference at one position in tree order. A file that becomes a directory is two changes.
+/// A difference at one position in tree order. A file that becomes a directory is two changes, so the links of `old`
+/// and `new` have the same kind.
 pub(crate) struct TreeChange<'a> {
     pub(crate) old: Option<TreeEntry<'a>>,
     pub(crate) new: Option<TreeEntry<'a>>,
