@@ -138,3 +138,82 @@ fn cluster_of_version_6_rejects_allow_fsck_errors() {
     assert_eq!(remote.send_get(WEST_1, "").expect_json(200)["allow_fsck_errors"], false);
     assert_eq!(remote.read_ref(WEST_1, MAIN), None);
 }
+
+/// Imports one commit on `main` per root tree, and returns the local repository.
+fn import_root_trees(remote: &Remote, mut pack: PackWriter, root_trees: &[Vec<u8>]) -> GitRepository {
+    let (local, mut tip) = (GitRepository::create_empty(), None::<String>);
+    for data in root_trees {
+        let tree = add_object(&mut pack, ObjectKind::Tree, data);
+        tip = Some(add_commit(&mut pack, tree, tip.as_deref()));
+    }
+    local.run_git_with_input(&["index-pack", "--stdin"], &pack.finish_pack().unwrap());
+    local.run_git(&["update-ref", MAIN, &tip.unwrap()]);
+    remote.call_api(EAST_1, "PATCH", "", &json!({"allow_fsck_errors": true})).expect_status(200);
+    local.run_git(&["push", "-o", "import", &remote.get_url(EAST_1), "main"]);
+    local
+}
+
+#[test]
+fn clones_and_forks_a_directory_beside_an_entry_with_its_path() {
+    let (cluster, hash_data) =
+        (TestCluster::get_shared(), |kind, data: &[u8]| hash_object(FORMAT, kind, data).unwrap());
+    let blobs = (0..40).map(|index| hash_data(ObjectKind::Blob, &[index]));
+    let directory_data: Vec<_> =
+        blobs.enumerate().flat_map(|(index, oid)| encode_entry(&format!("100644 {index:02}"), oid)).collect();
+    let directory = encode_entry("40000 docs", hash_data(ObjectKind::Tree, &directory_data));
+    // The tree would be a good delta base for this blob.
+    let content = [&directory_data[..], b"text"].concat();
+    let file = encode_entry("100644 docs/a.txt", hash_data(ObjectKind::Blob, &content));
+    for (index, root_trees) in [[file.clone(), directory.clone()], [directory, file]].iter().enumerate() {
+        let (remote, mut objects) = (cluster.create_remote(), PackWriter::new(FORMAT));
+        (0..40).for_each(|index| _ = objects.add_object(ObjectKind::Blob, &[index]));
+        objects.add_object(ObjectKind::Tree, &directory_data);
+        objects.add_object(ObjectKind::Blob, &content);
+        let local = import_root_trees(&remote, objects, root_trees);
+        let fork = cluster.open_remote(&format!("{}-fork", remote.name));
+        fork.call_api(EAST_1, "PUT", "", &json!({"source": {"repository": remote.name}})).expect_status(201);
+        for url in [remote.get_url(WEST_1), fork.get_url(EAST_2)] {
+            let mirror = GitRepository::clone_remote(&["--mirror", &url]);
+            assert_eq!(mirror.list_refs(), local.list_refs(), "index={index}");
+        }
+    }
+}
+
+#[test]
+fn ordinary_token_links_no_stored_defect() {
+    let (cluster, mut pack) = (TestCluster::get_shared(), PackWriter::new(FORMAT));
+    let blob = add_object(&mut pack, ObjectKind::Blob, b"a");
+    let valid_tree = add_tree(&mut pack, FileMode::FILE, [blob]);
+    let malformed_tree = add_object(&mut pack, ObjectKind::Tree, &encode_entry("40000 .git", valid_tree));
+    let (valid_entry, remote) = (encode_entry("40000 src", valid_tree), cluster.create_remote());
+    let malformed_entry = encode_entry("40000 vendor", malformed_tree);
+    let local = import_root_trees(&remote, pack, &[malformed_entry.clone(), valid_entry.clone()]);
+    let [tip, old_commit] = ["main", "main~"].map(|revision| local.resolve_revision(revision));
+    let (scoped, branch) = (remote.issue_token(&["refs/heads/*"], 600), "refs/heads/topic");
+    let push_tree = |name, old_oid, parent: &str, entries: &[&Vec<u8>]| {
+        let mut pack = PackWriter::new(FORMAT);
+        let data: Vec<_> = entries.iter().copied().flatten().copied().collect();
+        let tree = add_object(&mut pack, ObjectKind::Tree, &data);
+        let oid = add_commit(&mut pack, tree, Some(parent));
+        scoped.send_raw_push(WEST_1, "", &[(name, old_oid, Some(&oid))], &pack.finish_pack().unwrap())
+    };
+    // The first two add the defect to their parent, and the third only to the tree of `main`.
+    for (name, old_oid, parent) in
+        [(branch, None, &tip), (MAIN, Some(&*tip), &tip), (MAIN, Some(&tip), &old_commit)]
+    {
+        assert_contains(
+            &push_tree(name, old_oid, parent, &[&valid_entry, &malformed_entry]),
+            "the .git name",
+        );
+    }
+    assert_eq!(remote.read_ref(EAST_1, MAIN).as_ref(), Some(&tip));
+
+    // A branch of an imported commit keeps the defects of that commit.
+    assert_contains(&push_tree(branch, None, &old_commit, &[&valid_entry, &malformed_entry]), "ok refs/");
+    let copied_entry = encode_entry("40000 tools", valid_tree);
+    assert_contains(&push_tree(MAIN, Some(&tip), &tip, &[&valid_entry, &copied_entry]), "ok refs/");
+    let reset =
+        json!({"updates": [{"name": MAIN, "old_oid": remote.read_ref(EAST_1, MAIN), "new_oid": old_commit}]});
+    scoped.call_api(EAST_1, "POST", "/ref-transactions", &reset).expect_status(422);
+    remote.call_api(EAST_1, "POST", "/ref-transactions", &reset).expect_status(200);
+}

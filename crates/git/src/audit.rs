@@ -4,7 +4,9 @@ use bytes::Bytes;
 use refquorum_types::ObjectId;
 
 use crate::error::check_limit;
-use crate::generate::{CommitGraph, load_changes, look_up_haves, look_up_wants, peel_to_commits};
+use crate::generate::{
+    CommitChanges, CommitGraph, compute_changes, load_changes, look_up_haves, look_up_wants, peel_to_commits,
+};
 use crate::ingest::{
     CheckLevel, Links, MAX_TREE_DEPTH, SpecialFile, TreeGraph, check_object, check_special_file,
     iterate_trees,
@@ -106,7 +108,7 @@ impl<'a> Auditor<'a> {
     /// some others. It fails for a tree that is too deep, which breaks every fetch, and returns any other defect.
     /// It fails with [`Self::COMMIT_LIMIT_NAME`] instead of checking more than `max_commit_count` commits.
     pub fn check_added_objects(
-        mut self,
+        &mut self,
         new_oids: &[ObjectId],
         current_oids: &[ObjectId],
         max_commit_count: u64,
@@ -132,15 +134,30 @@ impl<'a> Auditor<'a> {
         check_limit(Self::COMMIT_LIMIT_NAME, max_commit_count, indexes.len() as u64)?;
         // Parents come first, so the previous version of each tree is within the depth limit.
         for index in indexes {
-            self.check_changes(graph.get_node(index).oid, &mut defect)?;
+            self.check_commit(graph.get_node(index).oid, &mut defect)?;
         }
         Ok(defect)
     }
 
-    fn check_changes(&mut self, commit: ObjectId, defect: &mut Option<Error>) -> Result<()> {
+    /// Returns a defect in the tree of the commit `new_oid` that none of the commits `old_oids` has at the same path.
+    /// All oids are pinned, and a tag stands for its target.
+    pub fn check_tree_change(&mut self, new_oid: ObjectId, old_oids: &[ObjectId]) -> Result<Option<Error>> {
+        let (reader, mut defect) = (&{ self.reader }, None);
+        let old_commits = peel_to_commits(reader, &look_up_haves(reader, old_oids)?)?;
+        for commit in peel_to_commits(reader, &look_up_wants(reader, &[new_oid], |_| None)?)? {
+            self.check_changes(&compute_changes(reader, &commit, &old_commits)?, &mut defect)?;
+        }
+        Ok(defect)
+    }
+
+    fn check_commit(&mut self, commit: ObjectId, defect: &mut Option<Error>) -> Result<()> {
         let (reader, kind) = (&{ self.reader }, ObjectKind::Commit);
         record_defect(self.check_data(commit, kind, &reader.load_data(&commit, kind)?, &[]), defect)?;
-        let changes = load_changes(reader, &commit)?;
+        self.check_changes(&*load_changes(reader, &commit)?, defect)
+    }
+
+    fn check_changes(&mut self, changes: &CommitChanges, defect: &mut Option<Error>) -> Result<()> {
+        let reader = &{ self.reader };
         for change in changes.added.iter().filter(|change| change.kind == ObjectKind::Tree) {
             let Some(previous) = change.previous else {
                 record_defect(self.check_whole_tree(change.oid), defect)?;

@@ -54,7 +54,7 @@ pub use generate::{
     Filter, HistoryNode, PackOptions, SNAPSHOT_FILE_PREFIX, SnapshotOptions, SpooledEntries, SpooledPeerPack,
     charge_peer_pack, list_history, read_peer_pack, write_pack, write_peer_pack, write_scanned_peer_pack,
 };
-pub use ingest::{CheckLevel, IncompletePack, Limits, index_pack, try_index_pack};
+pub use ingest::{CheckLevel, CheckedPack, IncompletePack, Limits, index_pack, try_index_pack};
 pub use memory::{MemoryBudget, Reservation, ShortagePolicy, compute_max_deltified_size};
 pub use memory_source::MemorySource;
 pub use object::{Object, hash_object};

@@ -37,7 +37,8 @@ pub struct Transaction {
     pub read_set: Vec<(RefName, u64)>,
     /// Drops the live descendants of the written names as well.
     pub removes_descendants: bool,
-    /// The objects in the attachment of its Accept. A replica that votes without that attachment verifies its copies.
+    /// The objects in the attachment of its Accept, and the stored ones that it links at a new path. A replica that votes
+    /// without that attachment verifies its copies.
     #[serde(with = "refquorum_types::added_field")]
     pub attached_oids: Vec<ObjectId>,
     /// The token of the request. The protocol only carries it.

@@ -2,7 +2,7 @@
 //!
 //! Version 0.1.0 accepted them, so a node audits each of its repositories once, in the background. That
 //! misses the refs which the node copies later, so only an audit after a read barrier proves a repository clonable.
-//! An update cannot make an unreachable defect reachable again: see `Push::audit_new_values`.
+//! An update cannot make an unreachable defect reachable again: see `Update::audit_new_values`.
 
 use std::sync::Arc;
 

@@ -55,7 +55,7 @@ pub(crate) fn load_changes(reader: &ObjectReader<'_>, commit: &ObjectId) -> Resu
 type PreviousOids = SmallVec<[ObjectId; 2]>;
 
 /// Lists the objects of `commit` that none of `parents` has at the same path.
-pub(super) fn compute_changes(
+pub(crate) fn compute_changes(
     reader: &ObjectReader<'_>,
     commit: &ObjectId,
     parents: &[ObjectId],

@@ -23,7 +23,7 @@ mod writer;
 
 use std::io::Write;
 
-pub(crate) use changes::{CommitChanges, load_changes};
+pub(crate) use changes::{CommitChanges, compute_changes, load_changes};
 pub(crate) use commits::CommitGraph;
 pub(crate) use entries::{EntryVariant, LoadedEntry, cache_stored_entry};
 pub use filter::Filter;

@@ -11,6 +11,7 @@ use refquorum_types::{ObjectFormat, ObjectId};
 
 use super::Limits;
 use super::fsck::check_special_file;
+use super::linked_objects::{LinkUse, LinkedObjects};
 use super::table::{EntryList, PackTable};
 use super::tree_depth::TreeGraph;
 use crate::content::Content;
@@ -95,13 +96,20 @@ impl EntrySource for PackOverlay<'_> {
     }
 }
 
-/// Returns the sorted prerequisites of the pack. After an error, the unchecked links remain in `table.open_links`.
+/// Both lists are sorted.
+pub(super) struct ExternalLinks {
+    pub(super) prerequisites: Vec<ObjectId>,
+    /// See [`super::CheckedPack::linked_oids`].
+    pub(super) linked_oids: Vec<ObjectId>,
+}
+
+/// After an error, the unchecked links remain in `table.open_links`.
 pub(super) fn check_connectivity(
     pack: &Content,
     table: &mut PackTable,
     store_reader: &ObjectReader<'_>,
     limits: &Limits,
-) -> Result<Vec<ObjectId>> {
+) -> Result<ExternalLinks> {
     let inflated_size = AtomicU64::new(0);
     let result = check_links(pack, table, store_reader, limits, &inflated_size);
     limits.check_inflated_size(inflated_size.into_inner()).and(result)
@@ -113,7 +121,7 @@ fn check_links(
     store_reader: &ObjectReader<'_>,
     limits: &Limits,
     inflated_size: &AtomicU64,
-) -> Result<Vec<ObjectId>> {
+) -> Result<ExternalLinks> {
     let PackTable {
         entries,
         open_links,
@@ -133,7 +141,8 @@ fn check_links(
     };
     let reader = ObjectReader { source: &overlay, ..*store_reader };
 
-    let mut prerequisites = Vec::new();
+    let (mut prerequisites, mut linked_objects) =
+        (Vec::new(), LinkedObjects::from_open_links(&reader, open_links)?);
     let mut external_trees = OidMap::default();
     for (&oid, &kind) in open_links.iter().filter(|(_, kind)| **kind == ObjectKind::Commit) {
         let entry = store_reader.get_entry(&oid)?;
@@ -157,13 +166,22 @@ fn check_links(
             if unchecked_count == 0 || unproductive_count > MIN_UNPRODUCTIVE_TREE_COUNT + unchecked_count {
                 break;
             }
-            visit_replaced_trees(&reader, &overlay, root_trees, &mut queued_trees, |_, (oid, kind)| {
-                if open_links.get(&oid) == Some(&kind) {
-                    open_links.remove(&oid);
-                }
-                external_bases.remove(&oid);
-                !open_links.is_empty() || !external_bases.is_empty()
-            })?;
+            visit_replaced_trees(
+                &reader,
+                &overlay,
+                root_trees,
+                &mut queued_trees,
+                |_, (oid, kind), link_use| {
+                    linked_objects.record_use(&oid, link_use);
+                    if link_use == LinkUse::InReplacedTree {
+                        if open_links.get(&oid) == Some(&kind) {
+                            open_links.remove(&oid);
+                        }
+                        external_bases.remove(&oid);
+                    }
+                    !open_links.is_empty() || !external_bases.is_empty()
+                },
+            )?;
             if open_links.len() + external_bases.len() == unchecked_count {
                 unproductive_count += queued_trees.len() - tree_count;
             }
@@ -187,7 +205,7 @@ fn check_links(
     }
     check_tree_depths(&reader, &overlay, tree_graph, root_trees, external_trees, limits.max_tree_depth)?;
     prerequisites.sort_unstable();
-    Ok(prerequisites)
+    Ok(ExternalLinks { prerequisites, linked_oids: linked_objects.into_newly_linked_oids() })
 }
 
 /// Pairs the tree of each new commit with the trees of the nearest external commits behind its parents.
@@ -228,15 +246,15 @@ fn pair_root_trees(
 }
 
 /// Visits the links of the stored trees at the paths where the pack has new trees, below `root_trees`, a new
-/// and a stored tree. `visit_link` gets the stored tree and each link. It returns whether to continue after the
-/// current tree. The new trees in `queued_trees` are skipped, or each commit of a long history would visit the changes
-/// of all earlier ones.
+/// and a stored tree. `visit_link` gets the stored tree with each of its links, and then with each link in which the
+/// two differ. It returns whether to continue after the current tree. The new trees in `queued_trees` are skipped,
+/// or each commit of a long history would visit the changes of all earlier ones.
 fn visit_replaced_trees(
     reader: &ObjectReader<'_>,
     overlay: &PackOverlay<'_>,
     root_trees: (ObjectId, ObjectId),
     queued_trees: &mut OidSet,
-    mut visit_link: impl FnMut(ObjectId, (ObjectId, ObjectKind)) -> bool,
+    mut visit_link: impl FnMut(ObjectId, (ObjectId, ObjectKind), LinkUse) -> bool,
 ) -> Result<()> {
     let format = reader.get_object_format();
     let mut continues = true;
@@ -248,11 +266,14 @@ fn visit_replaced_trees(
         // A cached tree is not read, but many new trees can replace it.
         overlay.count_inflated_size(old_data.len() as u64)?;
         visit_links(format, ObjectKind::Tree, &old_data, |oid, kind| {
-            continues = visit_link(old_oid, (oid, kind));
+            continues = visit_link(old_oid, (oid, kind), LinkUse::InReplacedTree);
         })
         .map_err(|error| error.attach_object(&old_oid, ObjectKind::Tree))?;
         for change in TreeDiff::new(format, &old_data, &reader.load_data(&new_oid, ObjectKind::Tree)?) {
             let change = change.map_err(|error| error.attach_object(&new_oid, ObjectKind::Tree))?;
+            for link in [change.old, change.new].into_iter().flatten().filter_map(TreeEntry::get_link) {
+                continues = visit_link(old_oid, link, LinkUse::InChangedEntry);
+            }
             let Some(link) = change.old.and_then(TreeEntry::get_link) else { continue };
             let new_tree = change.new.filter(|new| new.mode.is_tree());
             pending.extend(new_tree.map(|new| (new.oid, link.0)).filter(&mut queue_tree));
@@ -279,8 +300,8 @@ fn check_tree_depths(
         let pairs = pair_root_trees(reader, entries, external_trees)?;
         let mut queued_trees = OidSet::default();
         pairs.into_iter().take(MAX_PAIRED_ROOT_COUNT).try_for_each(|pair| {
-            visit_replaced_trees(reader, overlay, pair, &mut queued_trees, |parent, (oid, kind)| {
-                if kind == ObjectKind::Tree {
+            visit_replaced_trees(reader, overlay, pair, &mut queued_trees, |parent, (oid, kind), link_use| {
+                if kind == ObjectKind::Tree && link_use == LinkUse::InReplacedTree {
                     graph.add_stored_link(parent, oid);
                 }
                 true

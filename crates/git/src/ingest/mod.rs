@@ -9,6 +9,7 @@ mod content_stack;
 mod entry_name;
 mod fsck;
 mod gitmodules;
+mod linked_objects;
 mod resolve;
 mod scan;
 mod stored_base;
@@ -96,6 +97,14 @@ impl Default for Limits {
     }
 }
 
+/// A valid pack.
+pub struct CheckedPack {
+    pub pack: IndexedPack,
+    /// The stored objects, other than commits, that the pack links at a path where the parents of its commits do not
+    /// have them, such as a renamed file. The prerequisites include or imply them. Sorted.
+    pub linked_oids: Vec<ObjectId>,
+}
+
 /// A pack that depends on an object that the store lacks. It can be validated again.
 pub struct IncompletePack {
     pub data: PackData,
@@ -131,6 +140,7 @@ impl IncompletePack {
 /// manifest's prerequisites are. The caller must pin the prerequisites and check them again when it stores.
 pub fn index_pack(data: PackData, reader: &ObjectReader<'_>, limits: &Limits) -> Result<IndexedPack> {
     try_index_pack(data, reader, limits, &mut |_| Ok(()))?
+        .map(|checked| checked.pack)
         .map_err(|pack| Error::MissingObject { oid: pack.missing_oid })
 }
 
@@ -141,7 +151,7 @@ pub fn try_index_pack(
     reader: &ObjectReader<'_>,
     limits: &Limits,
     pin_prerequisites: &mut dyn FnMut(&[ObjectId]) -> Result<()>,
-) -> Result<Result<IndexedPack, IncompletePack>> {
+) -> Result<Result<CheckedPack, IncompletePack>> {
     // The pack supersedes its bases, so another push is unlikely to need them.
     let reader = &ObjectReader { caches_delta_results: false, ..*reader };
     if let PackData::Memory(bytes) = &data {
@@ -161,7 +171,7 @@ fn validate_pack(
     limits: &Limits,
     uses_cached_bases: bool,
     pin_prerequisites: &mut dyn FnMut(&[ObjectId]) -> Result<()>,
-) -> Result<Result<IndexedPack, IncompletePack>> {
+) -> Result<Result<CheckedPack, IncompletePack>> {
     let pack = Content::open_pack(&data);
     check_limit("max_pack_size", limits.max_pack_size, pack.get_size())?;
     let (table, scanned) = scan::scan_pack(&pack, reader, limits)?;
@@ -172,10 +182,10 @@ fn validate_pack(
     }
     let mut data = append_to_pack(data, appendix, limits)?;
     let result = connectivity::check_connectivity(&Content::open_pack(&data), &mut table, reader, limits);
-    match result.and_then(|prerequisites| pin_prerequisites(&prerequisites).map(|()| prerequisites)) {
-        Ok(prerequisites) => {
+    match result.and_then(|links| pin_prerequisites(&links.prerequisites).map(|()| links)) {
+        Ok(connectivity::ExternalLinks { prerequisites, linked_oids }) => {
             let manifest = PackManifest { entries: table.entries.into_entries(), prerequisites };
-            Ok(Ok(IndexedPack { manifest, data }))
+            Ok(Ok(CheckedPack { pack: IndexedPack { manifest, data }, linked_oids }))
         }
         Err(Error::MissingObject { oid }) => {
             // The next validation expects the trailer at the end, so the appendix is removed.

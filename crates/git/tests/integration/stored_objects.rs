@@ -100,7 +100,7 @@ fn uses_its_own_copy_of_a_base_that_is_collected_before_the_pin() {
         &Limits::default(),
         &mut pin_prerequisites,
     );
-    assert_eq!(result.unwrap().ok().map(|pack| pack.manifest.prerequisites), Some(vec![root_oid]));
+    assert_eq!(result.unwrap().ok().map(|checked| checked.pack.manifest.prerequisites), Some(vec![root_oid]));
 }
 
 #[test]

@@ -26,7 +26,8 @@ pub fn get_stored_size(pack: &IndexedPack) -> u64 {
 
 impl ObjectStore {
     /// Checks the prerequisites, makes the objects visible and pins them and the prerequisites.
-    /// It verifies the objects that are stored already, and replaces the damaged ones.
+    /// It verifies the objects that are stored already, and replaces the damaged ones. It records the damaged ones among
+    /// the prerequisites and delta bases.
     /// The pack is durable once any later log record is. A file pack and duplicates block on I/O.
     pub fn insert_pack(&self, pack: IndexedPack) -> Result<Pin, InsertError> {
         self.insert_replicated_pack(pack, Verification::Unbounded)
@@ -46,12 +47,13 @@ impl ObjectStore {
         result.and_then(|()| self.store_pack(pack, verification))
     }
 
-    /// Verifies the stored objects that `pack` contains too, and records the damaged ones. Inserts nothing.
+    /// Verifies the stored objects that `pack` contains too or relies on, and records the damaged ones. Inserts nothing.
     pub fn verify_duplicates(
         &self,
         pack: &IndexedPack,
         verification: Verification,
     ) -> Result<(), InsertError> {
+        self.verify_dependencies(&pack.manifest, verification)?;
         let mut duplicates = Vec::new();
         for entry in &pack.manifest.entries {
             duplicates.extend(self.find_entry(&entry.oid)?.map(|stored| (entry, stored)));

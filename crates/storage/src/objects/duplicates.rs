@@ -13,14 +13,14 @@ use super::{Damage, ObjectStore};
 use crate::InsertError;
 
 /// The lookup and the read of an entry take about as long as hashing this many bytes.
-const READ_COST_BYTES: u64 = 4 << 10;
+pub(super) const READ_COST_BYTES: u64 = 4 << 10;
 /// The most bytes that [`Verification::Bounded`] verifies.
 const MAX_BOUNDED_COST_BYTES: u64 = 256 << 10;
 
-/// How much time an insertion may spend on its duplicates.
+/// How much time an insertion may spend on its duplicates and dependencies.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Verification {
-    /// For a thread that other repositories share. Larger duplicates cause [`InsertError::WouldBlock`].
+    /// For a thread that other repositories share. Larger ones cause [`InsertError::WouldBlock`].
     Bounded,
     Unbounded,
 }

@@ -89,6 +89,7 @@ impl ObjectStore {
         if manifest.entries.is_empty() {
             return Ok(pin);
         }
+        self.verify_dependencies(&manifest, verification)?;
         self.schedule_collection();
         let has_deep_chain =
             manifest.entries.iter().any(|entry| entry.header.get_depth() > MAX_TOLERATED_DELTA_DEPTH);

@@ -9,6 +9,7 @@ mod compaction;
 mod damage;
 mod damage_trace;
 mod data_files;
+mod dependencies;
 mod duplicates;
 mod entry_list;
 mod file_tails;

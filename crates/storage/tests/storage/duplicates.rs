@@ -184,3 +184,40 @@ fn repair_uses_a_duplicate_in_a_younger_pack() {
         assert!(!store.confirm_damage(&oids[0]).unwrap());
     });
 }
+
+#[test]
+fn insertion_records_damage_in_the_chain_of_a_delta_base() {
+    let (fixture, mut builder) = (Fixture::new(), PackBuilder::default());
+    let storage = fixture.open_storage();
+    let contents = [1000, 1010, 1020].map(|length| generate_bytes(1, length));
+    let root = builder.add_blob(&contents[0]);
+    builder.add_blob_delta(&contents[0], &contents[1]);
+    storage.open_objects(&REPOSITORY).insert_pack(builder.build_pack()).unwrap();
+    let entry = find_entry(&storage, &root);
+    let ((_storage, store), mut builder) = (damage_entry(&fixture, storage, entry), PackBuilder::default());
+    let oid = builder.add_blob_delta(&contents[1], &contents[2]);
+    let mut pack = builder.build_pack();
+    // The parent of a pushed commit implies its delta bases.
+    pack.manifest.prerequisites.clear();
+    let _pin = store.insert_replicated_pack(pack, Verification::Bounded).unwrap();
+    store.trace_damage(&[oid]).unwrap();
+    assert_eq!((store.list_damaged_objects(), store.touch_objects(&[oid]).unwrap()), (vec![root], false));
+}
+
+#[test]
+fn scrub_reports_a_delta_against_another_kind() {
+    let (fixture, mut builder) = (Fixture::new(), PackBuilder::default());
+    let (storage, base) = (fixture.open_storage(), generate_bytes(1, 1000));
+    let tree = builder.add_object(refquorum_git::ObjectKind::Tree, &base);
+    let oid = builder.add_blob_delta(&base, &generate_bytes(1, 1010));
+    let mut pack = builder.build_pack();
+    pack.manifest.prerequisites.clear();
+    pack.manifest.entries[1].header.delta.as_mut().unwrap().base = tree;
+    let store = storage.open_objects(&REPOSITORY);
+    let _pin = store.insert_pack(pack).unwrap();
+    index_all_records(&storage);
+    storage.scrub_all().unwrap();
+    assert_eq!(store.list_damaged_objects(), [oid]);
+    insert_blob(&store, &generate_bytes(1, 1010));
+    assert_blob(&store, &generate_bytes(1, 1010));
+}

@@ -67,9 +67,10 @@ impl Update<'_> {
                 self.reject_commands(vec![(self.commands.len() - 1, Rejection::Stale { actual: None })]);
                 continue;
             }
-            let StoredPack { attachment, attached_oids, .. } = &self.stored_pack;
+            let StoredPack { attachment, attached_oids, linked_oids, .. } = &self.stored_pack;
+            let verified_oids = [&attached_oids[..], linked_oids].concat();
             let (request, intent) =
-                self.build_transaction(snapshot, &permit, attachment.clone(), attached_oids.clone()).await;
+                self.build_transaction(snapshot, &permit, attachment.clone(), verified_oids).await;
             self.declare_intent(&intent).await?;
             match confirmed.propose_update(request).await? {
                 UpdateOutcome::Committed => break,

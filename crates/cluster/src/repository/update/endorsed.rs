@@ -18,9 +18,9 @@ use tokio::time::Instant;
 use super::Update;
 use super::large_updates::MAX_SMALL_SIZE;
 use super::replicate::list_sorted_oids;
-use super::validate::{MAX_INLINE_UPDATE_COUNT, allows_kind};
+use super::validate::{MAX_INLINE_UPDATE_COUNT, ValidatedPack, allows_kind};
 use crate::context::push_stages::PushStage;
-use crate::object_transfer::attachment::{MAX_INLINE_PACK_SIZE, encode_attachment};
+use crate::object_transfer::attachment::MAX_INLINE_PACK_SIZE;
 use crate::replica_host::endorsements::Conditions;
 use crate::{MutableSettings, Result};
 
@@ -32,6 +32,8 @@ const MAX_PREREQUISITE_COUNT: usize = 32;
 struct UnstoredObjects {
     attachment: Bytes,
     attached_oids: Vec<ObjectId>,
+    /// The stored objects that the attachment links at a new path.
+    linked_oids: Vec<ObjectId>,
     /// The bytes that the attachment adds to the repository, or 0 without `max_stored_size`.
     stored_size: u64,
     /// The stored objects that the attachment or the commands need.
@@ -83,8 +85,14 @@ impl Update<'_> {
             return Ok(false);
         }
         let (counters, started_at) = (&repository.repositories.context.counters, Instant::now());
-        let Some(UnstoredObjects { attachment, attached_oids, mut prerequisites, stored_size, pins: _pins }) =
-            self.validate_in_memory(pack, &snapshot.settings).await
+        let Some(UnstoredObjects {
+            attachment,
+            attached_oids,
+            linked_oids,
+            mut prerequisites,
+            stored_size,
+            pins: _pins,
+        }) = self.validate_in_memory(pack, &snapshot.settings).await
         else {
             return Ok(false);
         };
@@ -101,7 +109,8 @@ impl Update<'_> {
             let Ok(()) = objects.reserve_bytes(stored_size, limit) else { return Ok(false) };
             size_reservation = Some(SizeReservation { objects, size: stored_size, may_be_stored: true });
         }
-        let (request, intent) = self.build_transaction(snapshot, &permit, attachment, attached_oids).await;
+        let verified_oids = [attached_oids, linked_oids].concat();
+        let (request, intent) = self.build_transaction(snapshot, &permit, attachment, verified_oids).await;
         self.declare_intent(&intent).await?;
         let conditions = Conditions {
             credential: self.writer.credential,
@@ -170,6 +179,11 @@ impl Update<'_> {
             let (kind, target) = targets[&oid];
             command.new = Some(allows_kind(&command.name, kind).then_some(Value::Object(target))?);
         }
+        if self.rejects_stored_defects(settings, pack.is_some())
+            && Box::pin(self.find_nearby_defect(pack.clone(), true)).await.ok()?.is_some()
+        {
+            return None;
+        }
         let moves = self.list_unverified_moves(settings);
         (moves.len() <= MAX_INLINE_UPDATE_COUNT && repository.proves_fast_forwards(&moves, pack.as_deref()))
             .then_some(objects)
@@ -196,7 +210,8 @@ impl Update<'_> {
     fn validate_attachment(&self, bytes: Bytes, objects: &mut UnstoredObjects) -> Option<IndexedPack> {
         let (repository, context) = (self.repository, &self.repository.repositories.context);
         let reservation = context.memory_budget.create_reservation(ShortagePolicy::Fail);
-        let (mut pack, pin) = self.validate_inline_pack(bytes, &reservation).ok()??.into_parts();
+        let ValidatedPack { pack, prerequisites, linked_oids, prerequisites_pin } =
+            self.validate_inline_pack(bytes, &reservation).ok()??;
         if pack.manifest.entries.is_empty() {
             return Some(pack);
         }
@@ -205,11 +220,12 @@ impl Update<'_> {
         repository.check_pack_space(context.storage.get_disk_space(), stored_size).ok()?;
         repository.check_peer_space(stored_size).ok()?;
         *objects = UnstoredObjects {
-            attachment: encode_attachment(&pack)?,
+            attachment: repository.build_attachment(&pack).ok()??,
+            linked_oids,
             attached_oids: list_sorted_oids(&pack),
             stored_size: 0,
-            prerequisites: std::mem::take(&mut pack.manifest.prerequisites),
-            pins: pin.into_iter().collect(),
+            prerequisites,
+            pins: prerequisites_pin.into_iter().collect(),
         };
         Some(pack)
     }

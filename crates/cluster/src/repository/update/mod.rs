@@ -6,11 +6,13 @@
 //! | [`admit`] | Rejects malformed and stale commands before their pack is read, and waits for capacity. |
 //! | [`endorsed`] | Commits a small update without a barrier, in place of the later stages, if it passes every check. |
 //! | [`validate`] | Checks the pack and the new values. It has no [`ConfirmedRepository`], so it stores nothing. |
+//! | [`audit`] | Checks the stored objects that the new values add, if the repository may store invalid ones. |
 //! | [`replicate`] | Stores the pack, and copies objects between this replica and a majority. |
 //! | [`policy`] | Checks the commands against the settings, in the snapshot of each transaction. |
 //! | [`commit`] | Proposes transactions until the update has a result. |
 
 mod admit;
+mod audit;
 mod commit;
 mod endorsed;
 mod fast_forward;
@@ -254,7 +256,7 @@ impl Update<'_> {
         }
         let new_oids = self.list_oids(|command| &command.new);
         let missing_oids = self.pin_new_values(&new_oids, scope).await?;
-        self.validate_new_values(new_oids, missing_oids).await
+        self.validate_new_values(new_oids, missing_oids, has_pack).await
     }
 
     /// Validates and stores a small pack on this thread. Returns false if it needs [`Self::ingest_pack_in_pool`].

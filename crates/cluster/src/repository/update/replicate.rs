@@ -21,6 +21,9 @@ use crate::{ConfirmedRepository, Error, PackStreams, Repository, Result};
 
 /// Bounds the oids of one request to the peers.
 const MAX_REQUESTED_OID_COUNT: usize = 1 << 16;
+/// The receivers of an attachment verify the stored objects on which it relies while reads of its refs wait. A pack
+/// that relies on more bytes is replicated before its transaction.
+const MAX_ATTACHED_DEPENDENCY_BYTES: u64 = 32 << 20;
 
 /// What the later stages need of a pack. The default stands for an update without one.
 #[derive(Default)]
@@ -33,6 +36,8 @@ pub(super) struct StoredPack {
     prerequisites: Vec<ObjectId>,
     /// The objects in `attachment`, sorted.
     pub attached_oids: Vec<ObjectId>,
+    /// The stored objects that `attachment` links at a new path.
+    pub linked_oids: Vec<ObjectId>,
     pub pushed_pack: Option<Arc<PushedPack>>,
     /// The streams of `pushed_pack`, if they have its manifest.
     pub streams: Option<Arc<PackStreams>>,
@@ -45,6 +50,14 @@ pub(super) fn list_sorted_oids(pack: &IndexedPack) -> Vec<ObjectId> {
 }
 
 impl Repository {
+    /// Returns `None` if `pack` cannot travel with the Accept.
+    pub(super) fn build_attachment(&self, pack: &IndexedPack) -> io::Result<Option<Bytes>> {
+        let Some(attachment) = encode_attachment(pack) else { return Ok(None) };
+        let is_small =
+            self.handle.objects.has_dependencies_within(&pack.manifest, MAX_ATTACHED_DEPENDENCY_BYTES)?;
+        Ok(is_small.then_some(attachment))
+    }
+
     /// Fails if `space` has no room for a pushed pack of `size` stored bytes.
     pub(super) fn check_pack_space(&self, space: DiskSpace, size: u64) -> io::Result<()> {
         self.handle
@@ -66,16 +79,17 @@ impl ConfirmedRepository {
         pack: ValidatedPack,
         new_oids: &[ObjectId],
     ) -> Result<(StoredPack, Pin), GitError> {
-        let (pack, _prerequisites_pin) = pack.into_parts();
+        let ValidatedPack { pack, prerequisites, linked_oids, prerequisites_pin: _pin } = pack;
         let size = get_stored_size(&pack);
         if size > 0 {
             self.check_peer_space(size)?;
         }
         let attachment =
-            if pack.manifest.entries.is_empty() { Some(Bytes::new()) } else { encode_attachment(&pack) };
-        let prerequisites =
-            attachment.as_ref().map_or_else(Vec::new, |_| pack.manifest.prerequisites.clone());
-        let attached_oids = attachment.as_ref().map_or_else(Vec::new, |_| list_sorted_oids(&pack));
+            if pack.manifest.entries.is_empty() { Some(Bytes::new()) } else { self.build_attachment(&pack)? };
+        let (prerequisites, linked_oids, attached_oids) = match attachment {
+            Some(_) => (prerequisites, linked_oids, list_sorted_oids(&pack)),
+            None => Default::default(),
+        };
         let offer_pack = || self.repositories.transfer.offer_pushed_pack(&self.handle.id, &pack, new_oids);
         let pushed_pack = attachment.is_none().then(offer_pack).transpose()?;
         let max_stored_size = self.get_settings().max_stored_size;
@@ -88,6 +102,7 @@ impl ConfirmedRepository {
                 checked_size_limit,
                 prerequisites,
                 attached_oids,
+                linked_oids,
                 pushed_pack,
                 streams: None,
             },

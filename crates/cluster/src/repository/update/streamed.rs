@@ -138,7 +138,7 @@ impl Update<'_> {
             let validate_pack = move || {
                 let result = task_repository.validate_pack(data, u64::MAX, is_import, &reservation)?;
                 if let Ok(pack) = &result {
-                    task_repository.prepare_manifest(&task_streams, pack.get_pack(), end)?;
+                    task_repository.prepare_manifest(&task_streams, &pack.pack, end)?;
                 }
                 Ok::<_, GitError>(result.map(|pack| (pack, reservation)))
             };

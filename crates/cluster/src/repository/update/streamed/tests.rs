@@ -166,7 +166,7 @@ impl Fixture {
         let result =
             self.replicas[0].validate_pack(PackData::File(upload.file), u64::MAX, false, &reservation);
         let end = StreamEnd { tips: vec![upload.oid], haves: Vec::new(), conditions: Some(conditions) };
-        upload.streams.prepare_manifest(result.unwrap().ok().unwrap().get_pack(), end).unwrap();
+        upload.streams.prepare_manifest(&result.unwrap().ok().unwrap().pack, end).unwrap();
         assert!(upload.streams.send_manifest());
         self.wait_for_outcomes(&upload.streams).await
     }
