@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use refquorum_dev::ClusterProcess;
 use serde_json::{Value, json};
 
+use crate::damaged_objects::build_commit;
 use crate::harness::*;
 
 const MIB: u64 = 1 << 20;
@@ -629,4 +630,37 @@ fn repair_waits_until_the_spare_node_has_space_for_the_group() {
     fs::remove_file(get_filler_path(&cluster, spare_name)).unwrap();
     wait_until("the seat has moved", || count_seats(spare_name) == Some(1));
     cluster.wait_until_settled(WEST_1);
+}
+
+#[test]
+fn concurrent_forks_leave_the_reserve() {
+    let cluster = &start_small_disk_cluster(&["--set=group_count=1"]);
+    let (remote, (main, _, pack)) = (cluster.create_remote(), build_commit(b"text", None));
+    assert_contains(&remote.send_raw_push(EAST_1, "", &[(MAIN, None, Some(&main))], &pack), "ok refs/");
+    let (oid, _, pack) = build_commit(&generate_random_bytes(24 << 20), Some(&main));
+    assert_contains(
+        &remote.send_raw_push(EAST_1, "", &[("refs/heads/topic", None, Some(&oid))], &pack),
+        "ok refs/",
+    );
+    remote.wait_until_converged(EAST_1);
+    // The first temporary copies of four forks fit, and so does any one of their second copies.
+    set_free_space(cluster, EAST_1, DISK_BYTES / 8 + 124 * MIB);
+    let filler = File::open(get_filler_path(cluster, EAST_1)).unwrap();
+    let request = &json!({"source": {"repository": remote.name, "revision": "topic"}});
+    let min_free_bytes = std::thread::scope(|scope| {
+        let start_fork = |index| {
+            let fork = cluster.open_remote(&format!("{}-{index}", remote.name));
+            scope.spawn(move || fork.call_api(EAST_1, "PUT", "", request).status)
+        };
+        let (forks, mut min_free_bytes) = (Vec::from_iter((0..4).map(start_fork)), u64::MAX);
+        while !forks.iter().all(|fork| fork.is_finished()) {
+            let statistics = rustix::fs::fstatvfs(&filler).unwrap();
+            min_free_bytes = min_free_bytes.min(statistics.f_bavail * statistics.f_frsize);
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+        let statuses: Vec<_> = forks.into_iter().map(|fork| fork.join().unwrap()).collect();
+        assert!(statuses.iter().all(|status| [201, 503].contains(status)), "statuses={statuses:?}");
+        min_free_bytes
+    });
+    assert!(min_free_bytes > DISK_BYTES / 16, "min_free_bytes={min_free_bytes}");
 }

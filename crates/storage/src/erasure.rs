@@ -30,7 +30,11 @@ impl Storage {
         pin_timeout: Duration,
     ) -> io::Result<u64> {
         let store = self.open_objects(repository);
-        let first = store.collect_garbage(Urgency::Requested, &get_roots)?;
+        let collect_garbage = || {
+            let mut result = store.collect_garbage(Urgency::Requested, &get_roots)?;
+            result.postponement_cause.take().map_or(Ok(result), Err)
+        };
+        let first = collect_garbage()?;
         let (mut removed_count, mut remaining) = (first.removed_count, first.pinned_garbage);
         let (mut deadline, mut delay) = (None::<Instant>, FIRST_PIN_DELAY);
         let mut collect_remaining = || {
@@ -44,7 +48,7 @@ impl Storage {
                 }
                 self.pause_erasure(delay.min(remaining_time))?;
                 delay *= 2;
-                let result = store.collect_garbage(Urgency::Requested, &get_roots)?;
+                let result = collect_garbage()?;
                 removed_count += result.removed_count;
                 remaining.retain(|oid| result.pinned_garbage.contains(oid));
                 // After the first collection, the set would still have the objects of pushes that commit at once.

@@ -13,6 +13,7 @@ use tokio::sync::watch;
 
 use super::fetch::{MAX_LOGGED_PACK_SIZE, Purpose};
 use super::pack_copy::OfferPacks;
+use super::throttle::MeteredReader;
 use super::{ObjectTransfer, TransferTarget};
 use crate::NodeContext;
 use crate::environment::BlockingPool;
@@ -100,9 +101,12 @@ impl ObjectTransfer {
         write_peer_pack(&reader, &[*commit], &haves, false, &mut output)?;
         output.into_inner().map_err(|error| error.into_error())?;
         let size = file.get_content().get_size();
-        self.context.check_spool_space(size as usize)?;
-        let input = charge_peer_pack(file.get_content().open_range(0..size), &reservation)?;
+        let input = MeteredReader::new(file.get_content().open_range(0..size), |byte_count| {
+            self.context.check_spool_space(byte_count)
+        });
+        let input = charge_peer_pack(input, &reservation)?;
         let pack = read_peer_pack(input, MAX_LOGGED_PACK_SIZE, &self.pack_limits.temporary_directory)?;
+        drop(file);
         Ok(fork.objects.insert_pushed_pack(pack, None).map(drop)?)
     }
 }

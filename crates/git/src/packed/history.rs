@@ -38,9 +38,11 @@ impl PackRanges {
 pub struct Segment {
     /// No other segment of any repository of the store has this id.
     pub id: u64,
+    /// The tip of a partial segment is the oid of no object, so nothing reaches it. Such a segment is closed under
+    /// links, and has a part of what the next commit among the tips adds.
     pub tip: ObjectId,
     pub ranges: PackRanges,
-    /// Oldest first, and ending with `tip`.
+    /// Oldest first, and ending with `tip` unless the segment is partial.
     pub commit_sample: Vec<SampledCommit>,
 }
 

@@ -5,11 +5,12 @@ use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use refquorum_types::ObjectId;
+use refquorum_types::{ObjectFormat, ObjectId};
 use serde::{Deserialize, Serialize};
 
+use super::commit_walk::CommitWalk;
 use super::{PackedHistory, SampleSpacing, SampledCommit};
-use crate::object::{TreeDiff, TreeEntry};
+use crate::object::Hasher;
 use crate::{ObjectKind, ObjectReader, OidSet, Result, StoredEntry};
 
 /// Outside the history, a smaller whole tree is not worth a delta.
@@ -27,6 +28,11 @@ impl PackSize {
     pub fn get_fraction(self, limit: Self) -> f64 {
         let count_fraction = self.object_count as f64 / limit.object_count as f64;
         count_fraction.max(self.byte_count as f64 / limit.byte_count as f64)
+    }
+
+    /// Returns the object count that no pack with this limit exceeds, even if it must end within a commit.
+    pub fn get_max_object_count(self) -> u64 {
+        self.object_count.saturating_add(self.object_count / 2)
     }
 
     pub fn reaches_limit(self, limit: Self) -> bool {
@@ -127,39 +133,21 @@ impl PackPlan {
         self.indexes.insert_unique(hash_index(&index), index, hash_index);
     }
 
-    /// Adds `commit` and what it reaches. All that its parents reach must be planned or in `history`.
-    fn add_commit(
-        &mut self,
-        reader: &ObjectReader<'_>,
-        history: &dyn PackedHistory,
-        commit: &ObjectId,
-    ) -> Result<()> {
-        self.add_object(reader.get_entry(commit)?, None);
-        let (tree, parent) =
-            reader.load_commit(commit, |commit| (commit.tree, commit.parents.first().copied()))?;
-        let parent_tree =
-            parent.map(|parent| reader.load_commit(&parent, |parent| parent.tree)).transpose()?;
-        let mut pending = vec![(tree, parent_tree)];
-        while let Some((oid, previous_oid)) = pending.pop() {
-            if self.has_object(&oid) || history.find_entry(&oid)?.is_some() {
-                continue;
-            }
-            let entry = reader.get_entry(&oid)?;
-            self.add_object(entry, previous_oid);
-            if entry.header.kind != ObjectKind::Tree {
-                continue;
-            }
-            let old_data = previous_oid.map(|oid| reader.load_data(&oid, ObjectKind::Tree)).transpose()?;
-            let data = reader.resolve_entry(&entry)?.object.data;
-            for change in TreeDiff::new(reader.get_object_format(), &old_data.unwrap_or_default(), &data) {
-                let change = change.map_err(|error| error.attach_object(&oid, ObjectKind::Tree))?;
-                let [old_oid, new_oid] = [change.old, change.new]
-                    .map(|entry| entry.and_then(TreeEntry::get_link).map(|(oid, _)| oid));
-                pending.extend(new_oid.map(|new_oid| (new_oid, old_oid)));
-            }
-        }
-        Ok(())
+    /// Returns an oid that identifies the planned objects, and that no object has.
+    fn hash_oids(&self, format: ObjectFormat) -> Result<ObjectId> {
+        let mut hasher = Hasher::new(format);
+        hasher.update(b"partial segment\0");
+        self.iterate_entries().for_each(|entry| hasher.update(entry.oid.as_slice()));
+        hasher.finish_hash()
     }
+}
+
+/// The tip and the objects of a new segment.
+pub struct SegmentPlan {
+    pub tip: ObjectId,
+    pub plan: PackPlan,
+    /// See [`super::Segment::tip`]. The next segment continues this one.
+    pub is_partial: bool,
 }
 
 /// The commits that a tip reaches and that no segment has.
@@ -169,6 +157,10 @@ pub struct UnpackedCommits {
     /// Each commit follows its parents. The flag marks one that can end a segment, because it reaches all earlier
     /// ones and the tip of the last segment.
     commits: VecDeque<(ObjectId, bool)>,
+    /// The remaining objects of the first commit, if a partial segment has some.
+    walk: Option<CommitWalk>,
+    /// Set if the last planned segment is partial. The next one then ends at the first possible commit.
+    follows_partial_segment: bool,
 }
 
 impl UnpackedCommits {
@@ -195,7 +187,8 @@ impl UnpackedCommits {
         segment_count: usize,
         tip: ObjectId,
     ) -> Result<Self> {
-        let mut result = Self { segment_count: 0, commits: VecDeque::new() };
+        let mut result =
+            Self { segment_count: 0, commits: VecDeque::new(), walk: None, follows_partial_segment: false };
         let (mut visited_oids, mut stack) = (OidSet::default(), vec![(tip, true, false)]);
         while let Some((oid, is_first_parent_ancestor, is_expanded)) = stack.pop() {
             if is_expanded {
@@ -225,28 +218,47 @@ impl UnpackedCommits {
         self.commits.len()
     }
 
-    /// Removes the oldest commits until their objects reach `limit` and a segment can end. Returns the tip and the
-    /// plan of that segment. `history` has the first `segment_count` segments and the results of earlier calls.
+    /// Removes the oldest commits until their objects reach `limit` and a segment can end. If none can before
+    /// [`PackSize::get_max_object_count`], the segment is partial. `history` has the first `segment_count` segments and
+    /// the results of earlier calls.
     pub fn plan_segment(
         &mut self,
         reader: &ObjectReader<'_>,
         history: &dyn PackedHistory,
         limit: PackSize,
-    ) -> Result<Option<(ObjectId, PackPlan)>> {
-        let mut plan = PackPlan::default();
+    ) -> Result<Option<SegmentPlan>> {
+        let (mut plan, ends_early) = (PackPlan::default(), std::mem::take(&mut self.follows_partial_segment));
         let segments = history.get_segments().iter();
         let mut position =
             segments.map(|segment| segment.ranges.get_range(ObjectKind::Commit).object_count).sum();
-        while let Some((commit, can_end_segment)) = self.commits.pop_front() {
-            plan.add_commit(reader, history, &commit)?;
+        while let Some(&(commit, can_end_segment)) = self.commits.front() {
+            if plan.get_size().object_count >= limit.get_max_object_count() {
+                self.follows_partial_segment = true;
+                let tip = plan.hash_oids(reader.get_object_format())?;
+                return Ok(Some(SegmentPlan { tip, plan, is_partial: true }));
+            }
+            let walk = match &mut self.walk {
+                Some(walk) => walk,
+                None => self.walk.insert(CommitWalk::start_walk(reader, &commit)?),
+            };
+            let is_added = |oid: &ObjectId| Ok(plan.has_object(oid) || history.find_entry(oid)?.is_some());
+            if let Some((entry, previous_oid)) = walk.find_next_object(reader, is_added)? {
+                plan.add_object(entry, previous_oid);
+                continue;
+            }
+            plan.add_object(reader.get_entry(&commit)?, None);
+            self.commits.pop_front();
+            self.walk = None;
             // A commit of a merged branch does not reach all earlier ones, so it only fills a gap.
             let ends_gap = |last: &SampledCommit| position >= last.position + SampleSpacing::STORED.min_gap;
             if can_end_segment || plan.sample_candidates.last().is_none_or(ends_gap) {
                 plan.sample_candidates.push(SampledCommit { position, oid: commit });
             }
             position += 1;
-            if can_end_segment && (self.commits.is_empty() || plan.get_size().reaches_limit(limit)) {
-                return Ok(Some((commit, plan)));
+            if can_end_segment
+                && (ends_early || self.commits.is_empty() || plan.get_size().reaches_limit(limit))
+            {
+                return Ok(Some(SegmentPlan { tip: commit, plan, is_partial: false }));
             }
         }
         Ok(None)

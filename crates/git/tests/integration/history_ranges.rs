@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use refquorum_git::packed::{PackSize, PackedHistory, Segment, UnpackedCommits, write_planned_pack};
+use refquorum_git::packed::{
+    PackSize, PackedHistory, Segment, SegmentPlan, UnpackedCommits, write_planned_pack,
+};
 use refquorum_git::pkt_line::encode_line;
 use refquorum_git::upload_pack::{ProtocolVersion, Request, parse_request};
 use refquorum_git::*;
@@ -94,7 +96,9 @@ impl Fixture {
         let mut commits =
             UnpackedCommits::list_commits(&reader, &history, origin.resolve_name("main~2")).unwrap();
         let limit = PackSize { object_count: 300, byte_count: u64::MAX };
-        while let Some((tip, plan)) = commits.plan_segment(&reader, &history, limit).unwrap() {
+        while let Some(SegmentPlan { tip, plan, .. }) =
+            commits.plan_segment(&reader, &history, limit).unwrap()
+        {
             let (index, mut pack) = (history.packs.len(), Vec::new());
             let find_header = |oid: &ObjectId| Ok(history.entries.get(oid).map(|(_, entry)| entry.header));
             let written = write_planned_pack(&reader, plan, &find_header, 1 << 20, &mut pack).unwrap();

@@ -44,6 +44,8 @@ pub(crate) struct CollectionResult {
     pub(super) has_pinned_garbage: bool,
     /// Those objects. A background collection does not list them.
     pub pinned_garbage: OidSet,
+    /// The lack of space for which a pack that has other links, and the older packs, keep their garbage.
+    pub postponement_cause: Option<io::Error>,
 }
 
 /// Looks up entries in the census and then in the index, so that a trace does not evict the entry cache.
@@ -157,7 +159,7 @@ impl ObjectStore {
         }
         let result = result?;
         self.clear_damage_of_absent_objects()?;
-        if result.has_pinned_garbage {
+        if result.has_pinned_garbage || result.postponement_cause.is_some() {
             self.schedule_collection();
         }
         let repository = self.repository.clone();

@@ -163,9 +163,19 @@ impl DataFiles {
     }
 
     /// Replaces the immutable `file` by a copy, which has no other link. The caller keeps `file` from being deleted.
-    pub fn replace_inode(&self, file: u64, spool_directory: &Path) -> io::Result<()> {
-        let copy = TemporaryFile::create_file(spool_directory)?;
-        io::copy(&mut File::open(self.get_path(file))?, &mut copy.as_file())?;
+    /// `check_write` gets the length of each write, and can fail it.
+    pub fn replace_inode(
+        &self,
+        file: u64,
+        spool_directory: &Path,
+        check_write: impl Fn(u64) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (original, copy) =
+            (File::open(self.get_path(file))?, TemporaryFile::create_file(spool_directory)?);
+        for _ in 0..original.metadata()?.len().div_ceil(WRITEBACK_BYTES) {
+            check_write(WRITEBACK_BYTES)?;
+            io::copy(&mut io::Read::take(&original, WRITEBACK_BYTES), &mut copy.as_file())?;
+        }
         copy.as_file().sync_all()?;
         copy.rename_file(&self.get_path(file))?;
         self.descriptors.remove(&file);

@@ -156,6 +156,7 @@ impl PackSet {
             })?;
         } else if let Some(pack) = packs.iter().find(|pack| pack.index.number == file) {
             self.check_index(pack.index, pack.layout.table.verify_blocks(files, file, limiter))?;
+            self.check_index(pack.index, pack.read_checksums(files))?;
         } else if let Some(locator) = locators.iter().find(|locator| locator.file.number == file) {
             self.check_index(locator.file, locator.table.verify_blocks(files, file, limiter))?;
         }

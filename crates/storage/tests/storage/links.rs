@@ -3,10 +3,13 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use refquorum_git::EntrySource;
+use refquorum_git::{EntrySource, ObjectKind};
 use refquorum_storage::{ObjectStore, Storage};
 use refquorum_types::{GroupId, ObjectFormat, ObjectId, RefName, RepositoryId, RepositoryKey};
 
@@ -172,4 +175,63 @@ fn links_a_segment_that_has_the_maximum_number_of_links() {
     }
     storage.scrub_all().unwrap();
     fixture.assert_healthy();
+}
+
+#[test]
+fn rewrites_a_shared_segment_only_with_spare_disk_space() {
+    const MIB: u64 = 1 << 20;
+    let (mut fixture, random) = (Fixture::with_small_packs(), &mut StdRng::seed_from_u64(1));
+    let available_bytes = Arc::new(AtomicU64::new(64 * MIB));
+    let measured_bytes = available_bytes.clone();
+    // The reserve is 8 MiB, and the watermark 24 MiB.
+    fixture.options.measure_space = Arc::new(move |_| Ok((measured_bytes.load(Ordering::SeqCst), 64 * MIB)));
+    let storage = fixture.open_storage();
+    let set_available_bytes = |byte_count| {
+        available_bytes.store(byte_count, Ordering::SeqCst);
+        wait_until("the space is measured", || storage.get_disk_space().available_bytes == byte_count);
+    };
+    let source = storage.open_objects(&REPOSITORY);
+    let parent = Revision::default().push_commits(&source, 5, random);
+    let main = parent.push_commits(&source, 1, random);
+    source.pack_objects(main.to_default_branch()).unwrap();
+    for index in 0..2 {
+        assert_eq!(link_fork(&storage, index, main.get_oid()), main.commit);
+    }
+    let (get_roots, [first, second]) = (|| Ok(vec![parent.get_oid()]), [0, 1].map(build_fork_id));
+    let erase_garbage = |fork| storage.collect_all_garbage(fork, get_roots, Duration::from_secs(30));
+
+    set_available_bytes(7 * MIB);
+    assert_eq!(erase_garbage(&first).unwrap_err().kind(), std::io::ErrorKind::StorageFull);
+    set_available_bytes(20 * MIB);
+    assert_eq!(storage.collect_garbage(&first, get_roots).unwrap(), 0);
+    assert_eq!(list_inodes(&fixture, &storage.open_objects(&first)), list_inodes(&fixture, &source));
+    assert!(erase_garbage(&first).unwrap() > 0);
+    set_available_bytes(30 * MIB);
+    assert!(storage.collect_garbage(&second, get_roots).unwrap() > 0);
+    // The source now has the last link.
+    set_available_bytes(3 * MIB);
+    assert!(storage.collect_garbage(&REPOSITORY, get_roots).unwrap() > 0);
+    fixture.assert_healthy();
+}
+
+#[test]
+fn scrub_finds_damaged_checksums_in_the_index_of_a_fork_after_the_repair_of_its_source() {
+    let (fixture, random) = (Fixture::with_small_packs(), &mut StdRng::seed_from_u64(1));
+    let storage = fixture.open_storage();
+    let (source, fork) = (storage.open_objects(&REPOSITORY), storage.open_objects(&build_fork_id(0)));
+    let main = Revision::default().push_commits(&source, 5, random);
+    source.pack_objects(main.to_default_branch()).unwrap();
+    link_fork(&storage, 0, main.get_oid());
+    let copy_commits = |store: &ObjectStore| {
+        store.get_packed_history().unwrap().unwrap().copy_range(0, ObjectKind::Commit, &mut |_| Ok(()))
+    };
+    let index_file = source.get_packed_history().unwrap().unwrap().get_segments()[0].id + 1;
+    let path = fixture.get_path(&format!("data/{index_file}"));
+    flip_byte(&path, fs::metadata(&path).unwrap().len() - 1);
+    copy_commits(&source).unwrap_err();
+    source.repair_pack_indexes().unwrap();
+
+    storage.scrub_all().unwrap_err();
+    fork.repair_pack_indexes().unwrap();
+    copy_commits(&fork).unwrap();
 }

@@ -125,32 +125,42 @@ pub fn read_closure(store: &ObjectStore, roots: &[ObjectId]) -> BTreeMap<ObjectI
     kinds
 }
 
-/// Asserts that each segment has exactly what its tip adds, and returns the tips.
+/// Asserts that each segment, with the partial ones before it, has exactly what its tip adds. Returns the tips.
 pub fn check_segments(store: &ObjectStore) -> Vec<ObjectId> {
     let Some(history) = store.get_packed_history().unwrap() else { return Vec::new() };
-    let mut older_oids = BTreeSet::new();
-    for (index, segment) in history.get_segments().iter().enumerate() {
+    let (segments, mut older_oids, mut tips, mut start_index) =
+        (history.get_segments(), BTreeSet::new(), Vec::new(), 0);
+    for (index, segment) in segments.iter().enumerate() {
+        if store.find_entry(&segment.tip).unwrap().is_none() {
+            continue;
+        }
         let mut kinds = read_closure(store, &[segment.tip]);
         assert!(older_oids.iter().all(|oid| kinds.remove(oid).is_some()), "index={index}");
         for kind in [ObjectKind::Commit, ObjectKind::Tree, ObjectKind::Blob, ObjectKind::Tag] {
             let expected_count = kinds.values().filter(|other| **other == kind).count() as u64;
-            assert_eq!(
-                segment.ranges.get_range(kind).object_count,
-                expected_count,
-                "index={index}, kind={kind}"
-            );
+            let counts =
+                segments[start_index..=index].iter().map(|part| part.ranges.get_range(kind).object_count);
+            assert_eq!(counts.sum::<u64>(), expected_count, "index={index}, kind={kind}");
         }
         for oid in kinds.into_keys() {
             let (actual_index, mut entry) = history.find_entry(&oid).unwrap().unwrap();
-            assert!(actual_index == index && entry.header.get_depth() <= MAX_DELTA_DEPTH);
+            assert!(
+                (start_index..=index).contains(&actual_index) && entry.header.get_depth() <= MAX_DELTA_DEPTH
+            );
             while let Some(delta) = entry.header.delta {
                 entry = history.find_entry(&delta.base).unwrap().unwrap().1;
                 assert!(entry.header.get_depth() < delta.depth);
             }
             older_oids.insert(oid);
         }
+        tips.push(segment.tip);
+        start_index = index + 1;
     }
-    history.get_segments().iter().map(|segment| segment.tip).collect()
+    assert!(
+        segments[start_index..].iter().all(|partial| partial.ranges.count_objects() >= 150),
+        "a tip is absent"
+    );
+    tips
 }
 
 pub fn run_git(directory: &Path, arguments: &[&str], input: &[u8]) -> String {

@@ -745,3 +745,58 @@ fn postpones_a_due_packing_while_its_repository_is_collected() {
     store.try_run_due_packing(main.to_default_branch()).unwrap();
     assert_eq!(check_segments(&store).last(), main.commit.as_ref());
 }
+
+/// Stores a child of `parent` with 20 new directories of 30 new files and one subdirectory that they share.
+fn insert_large_commit(store: &ObjectStore, parent: Option<ObjectId>, seed: u64) -> ObjectId {
+    let (mut builder, mut seeds) = (PackBuilder::default(), seed * 1000..);
+    let mut add_directory = |builder: &mut PackBuilder, trees: &[ObjectId]| {
+        let blobs = seeds.by_ref().take(30).map(|seed| builder.add_blob(&generate_bytes(seed, 20)));
+        let blobs: Vec<_> = blobs.collect();
+        builder.add_tree(&blobs, trees)
+    };
+    let shared_tree = add_directory(&mut builder, &[]);
+    let trees: Vec<_> = (0..20).map(|_| add_directory(&mut builder, &[shared_tree])).collect();
+    let tree = builder.add_tree(&[], &trees);
+    let author =
+        Signature { name: "a".into(), email: "a@example.com".into(), unix_seconds: 1, utc_offset_minutes: 0 };
+    let commit = encode_commit(&tree, parent.as_slice(), &author, &author, b"");
+    let commit = builder.add_object(ObjectKind::Commit, &commit);
+    store.insert_pack(builder.build_pack()).unwrap();
+    commit
+}
+
+#[test]
+fn divides_a_large_commit_into_packs_that_are_closed_under_links() {
+    for is_default_branch in [true, false] {
+        let (fixture, copy_fixture) = (Fixture::with_small_packs(), Fixture::with_small_packs());
+        let (storage, copy_storage) = (fixture.open_storage(), copy_fixture.open_storage());
+        let (store, copy) = (storage.open_objects(&REPOSITORY), copy_storage.open_objects(&REPOSITORY));
+        let first = insert_large_commit(&store, None, 1);
+        let tip = insert_large_commit(&store, Some(first), 2);
+        let build_branch = |oid| is_default_branch.then_some((RefName::from_trusted("refs/heads/main"), oid));
+        store.pack_objects(build_branch(tip)).unwrap();
+        let (offers, oids) = (store.offer_packs().unwrap(), read_closure(&store, &[tip]));
+        let counts: Vec<_> = offers.iter().map(|offer| offer.count_objects()).collect();
+        assert!(counts.iter().all(|count| *count <= 150), "counts={counts:?}");
+        assert_eq!(counts.iter().sum::<u64>(), oids.len() as u64);
+        let tips = offers.iter().filter_map(|offer| offer.get_tip()).filter(|tip| oids.contains_key(tip));
+        assert_eq!(Vec::from_iter(tips), if is_default_branch { vec![first, tip] } else { Vec::new() });
+
+        let mut installed = Default::default();
+        for offer in offers {
+            let mut files = Vec::new();
+            store.send_pack_files(&offer, &mut files).unwrap();
+            installed = copy
+                .install_pack(copy.receive_pack_files(offer, &mut &files[..]).unwrap(), installed)
+                .unwrap();
+            let stored_oids = oids.keys().copied().filter(|oid| copy.find_entry(oid).unwrap().is_some());
+            read_closure(&copy, &Vec::from_iter(stored_oids));
+        }
+
+        // A forced update demotes the partial segments of the commit that it removes.
+        store.pack_objects(build_branch(first)).unwrap();
+        storage.collect_garbage(&REPOSITORY, || Ok(vec![first])).unwrap();
+        assert_eq!(count_objects(&storage), read_closure(&store, &[first]).len());
+        fixture.assert_healthy();
+    }
+}

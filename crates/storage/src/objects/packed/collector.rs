@@ -63,7 +63,16 @@ impl ObjectStore {
         collection.protect_young_tier(&census)?;
         let marks = collection.reachable.get_marks();
         for pack_index in (marks.start_index..marks.end_index).rev() {
-            let removed_count = collection.sweep_pack(pack_index)?;
+            let mut update = ManifestUpdate::begin_update(&source, SpaceUse::Maintenance)?;
+            let is_shared = update.account_for_links(update.manifest.packs[pack_index].data, urgency);
+            let removed_count = match collection.sweep_pack(pack_index, update) {
+                // The garbage of this pack may link to that of older ones, so those stay too.
+                Err(error) if is_shared && error.kind() == io::ErrorKind::StorageFull => {
+                    result.postponement_cause = Some(error);
+                    break;
+                }
+                result => result?,
+            };
             result.removed_count += removed_count;
             self.engine.removed_object_count.fetch_add(removed_count, Ordering::Relaxed);
             let marks = collection.reachable.get_marks_mut();
@@ -128,10 +137,9 @@ impl PackCollection<'_> {
     }
 
     /// Returns the number of removed objects.
-    fn sweep_pack(&mut self, pack_index: usize) -> io::Result<u64> {
+    fn sweep_pack(&mut self, pack_index: usize, mut update: ManifestUpdate<'_>) -> io::Result<u64> {
         self.revive_roots()?;
         let Some((mut plan, mut removed_count)) = self.plan_rewrite(pack_index)? else { return Ok(0) };
-        let mut update = ManifestUpdate::begin_update(self.source, SpaceUse::Maintenance)?;
         let was_segment = pack_index < update.manifest.count_segments();
         update.manifest.demote_segments(pack_index);
         let mut replaced = pack_index..pack_index + 1;

@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::atomic::Ordering;
 
-use refquorum_git::packed::{PackSize, UnpackedCommits};
+use refquorum_git::packed::{PackSize, SegmentPlan, UnpackedCommits};
 use refquorum_types::{ObjectId, RefName};
 
 use super::MaintenanceSource;
@@ -45,7 +45,7 @@ impl ObjectStore {
             let limit = if self.maintenance_lock.is_locked() { options.min_size } else { MIN_SHARED_SIZE };
             let Some((packs, mut commits)) = list_commits()? else { return Ok(false) };
             let segment = plan_segment(&mut commits, &packs, limit)?;
-            io::Result::Ok(segment.is_some_and(|(_, plan)| plan.get_size().reaches_limit(limit)))
+            io::Result::Ok(segment.is_some_and(|segment| segment.plan.get_size().reaches_limit(limit)))
         };
         let _sharing_guard = self.sharing_lock.lock();
         if !is_due()? {
@@ -55,7 +55,9 @@ impl ObjectStore {
         let _deletion_guard = self.engine.data_files.deletion_lock.lock_shared();
         self.check_intact()?;
         let Some((_, mut commits)) = list_commits()? else { return Ok(()) };
-        while let Some((tip, plan)) = plan_segment(&mut commits, &*self.load_packs()?, options.max_size)? {
+        while let Some(SegmentPlan { tip, plan, .. }) =
+            plan_segment(&mut commits, &*self.load_packs()?, options.max_size)?
+        {
             self.add_pack(source, plan, Some((branch.clone(), tip)))?;
         }
         if self.load_packs()?.manifest.select_merge(options.max_size).is_some() {
@@ -145,8 +147,9 @@ impl ObjectStore {
                 if packs.is_replaced.load(Ordering::SeqCst) {
                     return Err(error);
                 }
-                self.engine.space.measure_before_write(0).check_room(file.length, SpaceUse::Maintenance)?;
-                data_files.replace_inode(file.number, &self.engine.directory.spool)?;
+                let space_use = SpaceUse::PushedObjects { growth_bytes: file.length };
+                let check_write = |byte_count| self.engine.space.check_write(byte_count, space_use);
+                data_files.replace_inode(file.number, &self.engine.directory.spool, check_write)?;
                 data_files.link_file(file.number)
             }
             result => result,

@@ -3,6 +3,7 @@
 mod collector;
 mod copy;
 mod index_repair;
+mod link_order;
 mod links;
 mod marks;
 mod oversized_deltas;

@@ -31,6 +31,7 @@ impl ObjectStore {
                 .count();
             if delta_count > 0 {
                 let (mut plan, tip) = (PackPlan::default(), update.manifest.packs[pack_index].tip);
+                update.account_for_links(update.manifest.packs[pack_index].data, Urgency::Requested);
                 entries().for_each(|entry| plan.add_entry(entry));
                 update.replace_packs(pack_index..pack_index + 1, plan, tip)?;
                 update.commit_update()?;

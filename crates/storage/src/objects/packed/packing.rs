@@ -7,11 +7,12 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
-use refquorum_git::packed::{PackPlan, PackSize, PackedHistory, UnpackedCommits};
+use refquorum_git::packed::{PackPlan, PackSize, PackedHistory, SegmentPlan, UnpackedCommits};
 use refquorum_git::{EntrySource, ObjectKind, StoredEntry};
 use refquorum_types::{LogPosition, ObjectId, RefName, RepositoryId};
 
 use super::MaintenanceSource;
+use super::link_order::sort_topologically;
 use super::writer::{ManifestUpdate, update_locators};
 use crate::batch::to_unix_ms;
 use crate::objects::census::{Census, Marks};
@@ -149,17 +150,24 @@ impl ObjectStore {
                 Some((version, commits)) if version == self.load_packs()?.manifest.version => commits,
                 _ => self.list_unpacked_commits(source, tip)?,
             };
-            let packs = self.load_packs()?;
-            let segment =
-                commits.plan_segment(&reader, &*packs, options.max_size).map_err(convert_git_error)?;
-            let Some((segment_tip, plan)) = segment else { break };
-            if !is_forced && segment_count == 0 && !plan.get_size().reaches_limit(options.min_size) {
+            let mut plan_segment = || {
+                commits
+                    .plan_segment(&reader, &*self.load_packs()?, options.max_size)
+                    .map_err(convert_git_error)
+            };
+            let Some(first) = plan_segment()? else { break };
+            if !is_forced && segment_count == 0 && !first.plan.get_size().reaches_limit(options.min_size) {
                 break;
             }
             // Compaction would copy the young entries that the next segment takes.
             deletion_guard.get_or_insert_with(|| self.engine.data_files.deletion_lock.lock_shared());
-            self.add_pack(source, plan, Some((branch.clone(), segment_tip)))?;
-            segment_count += 1;
+            // A new listing would demote a partial segment, so the lock is held until a tip follows it.
+            let mut segment = Some(first);
+            while let Some(SegmentPlan { tip, plan, is_partial }) = segment {
+                self.add_pack(source, plan, Some((branch.clone(), tip)))?;
+                segment_count += 1;
+                segment = if is_partial { plan_segment()? } else { None };
+            }
             listing = Some((self.load_packs()?.manifest.version, commits));
         }
         Ok(segment_count)
@@ -198,11 +206,21 @@ impl ObjectStore {
         let pack_count =
             self.get_young_size()?.get_fraction(self.engine.options.packing.max_size).ceil().max(1.0);
         let batch_length = census.count_objects().div_ceil(pack_count as usize);
-        let batches = Garbage::from_marks(&excluded, &source.pacer)?.split_into_batches(
+        let max_batch_length = self.engine.options.packing.max_size.get_max_object_count();
+        let mut batches = Vec::new();
+        for batch in Garbage::from_marks(&excluded, &source.pacer)?.split_into_batches(
             &reader,
             &excluded,
             batch_length,
-        );
+        ) {
+            if batch.len() as u64 <= max_batch_length {
+                batches.push(batch);
+            } else {
+                let ranks = sort_topologically(source, &census, batch)?;
+                let pack_length = self.engine.options.packing.max_size.object_count as usize;
+                batches.extend(ranks.chunks(pack_length).map(Vec::from));
+            }
+        }
         census.check_lookups()?;
         let _deletion_guard = self.engine.data_files.deletion_lock.lock_shared();
         let min_deduplicated_bytes =

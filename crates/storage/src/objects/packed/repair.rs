@@ -41,6 +41,8 @@ impl ObjectStore {
             let _guard = self.maintenance_lock.lock();
             let mut update = ManifestUpdate::begin_update(source, SpaceUse::Maintenance)?;
             let Some(pack_index) = update.packs.find_pack_index(file) else { continue };
+            // Reads use the repaired copies meanwhile.
+            update.account_for_links(update.manifest.packs[pack_index].data, Urgency::Background);
             let (mut plan, mut is_complete) = (PackPlan::default(), true);
             for found in source.list_pack_entries(&update.packs, pack_index)? {
                 let oid = found.entry.oid;

@@ -14,6 +14,7 @@ use crate::SpaceUse;
 use crate::background::WRITEBACK_BYTES;
 use crate::objects::convert_git_error;
 use crate::objects::insert::Payload;
+use crate::pacing::Urgency;
 use crate::packs::{
     ChecksumWriter, FileRecord, IndexLayout, LocatorRecord, Manifest, PackRecord, PackSet, PackedEntry,
     select_located_packs, write_locator, write_pack_index,
@@ -58,6 +59,19 @@ impl<'a> ManifestUpdate<'a> {
             manifest.hash_seed = generate_random();
         }
         Ok(Self { source, space_use, packs, manifest, packed_young_bytes: 0, uncommitted_files: Vec::new() })
+    }
+
+    /// Precedes the replacement of `file`, and returns whether it has other links. Its deletion then frees nothing, so
+    /// the new files must not use the reserve. In the `Background`, they must not use the space below the watermark either.
+    pub fn account_for_links(&mut self, file: FileRecord, urgency: Urgency) -> bool {
+        let is_shared = self.source.store.engine.data_files.find_shared_inode(file.number).is_some();
+        if is_shared {
+            self.space_use = match urgency {
+                Urgency::Background => SpaceUse::Cache,
+                _ => SpaceUse::PushedObjects { growth_bytes: file.length },
+            };
+        }
+        is_shared
     }
 
     pub fn replace_packs(
@@ -173,7 +187,8 @@ impl Drop for ManifestUpdate<'_> {
 
 /// Writes a locator if a lookup would probe too many packs, unless the disk is full.
 pub(super) fn update_locators(source: &MaintenanceSource<'_>) -> io::Result<()> {
-    let mut update = ManifestUpdate::begin_update(source, SpaceUse::Maintenance)?;
+    // A locator only speeds up lookups, and each fork may write its own.
+    let mut update = ManifestUpdate::begin_update(source, SpaceUse::TemporaryFile)?;
     let Some(pack_indexes) = select_located_packs(&mut update.manifest) else { return Ok(()) };
     let packs = update.packs.clone();
     let records = pack_indexes.iter().map(|index| &packs.manifest.packs[*index]);
