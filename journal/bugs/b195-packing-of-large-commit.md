@@ -1,9 +1,11 @@
-# B195: packing one large commit takes memory in proportion (given up)
+# B195: the packing of one large commit took unbounded memory
 
-- **Finder:** a model, by reading the code, and later with a script.
-- **Symptom:** for a commit that adds 600,000 objects, a node grew by 204 to 215 MiB, and by 67 MiB if 60 commits added them. `docs/memory.md` excludes the storage from the budget.
-- **Cause:** a segment ends only at a commit, and its plan is in memory.
-- **Failed attempt:** a limit on the plan, which leaves a larger commit in the branch packs. No later commit can then enter a segment. In one run, the pack of a clone took
-  5.3 s instead of 0.5 s, a repeated collection 5.0 s instead of 1.8 s, and the node still grew by 139 MiB. It was undone.
-- **A fix needs** a plan and a pack index that are built on disk, or segments that end within a commit, which clones and collections cannot use.
-- **Test:** `tests/known_bugs/run B195`.
+- **Finder:** a model, by reading the code. An independent tester (a model) showed the crash loop.
+- **Symptom:** A node with `packing.max_object_count=65536` planned one segment of 1.6 million objects, exceeded its memory limit, and did so again after each restart.
+- **Cause:** A pack could end only after a commit, and a segment only after one that reaches all earlier ones.
+- **Fix:** A pack ends at 1.5 times the maximum count. The objects of a commit are planned after their links, so a segment may end anywhere. Such a partial segment has a tip that is the oid of no object. Each reader only compares tips, so release 0.7.0 treats it correctly too. A large batch of the young tier is sorted topologically, and divided.
+- **Failed attempt:** A limit on the plan, which leaves a larger commit in the branch packs. No later commit can then enter a segment. In one run, the pack of a clone took
+  5.3 s instead of 0.5 s, a repeated collection 5.0 s instead of 1.8 s, and the node still grew by 139 MiB.
+- **Rejected options, none measured:** A plan in a temporary file would still give a pack whose scrub, collection and repair take unbounded memory. A flag in the manifest would have to wait for `cluster upgrade`.
+- **Cost:** A restart between two partial segments demotes them, and their objects are packed again. The list of unpacked commits still grows with their number, and a large pack that an earlier release has written stays whole.
+- **Tests:** `refquorum-storage`, `packs::divides_a_large_commit_into_packs_that_are_closed_under_links`; `refquorum-git`, `packed::commit_walk::tests`.

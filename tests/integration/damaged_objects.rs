@@ -260,3 +260,34 @@ fn verification_reports_a_damaged_blob_that_no_peer_can_supply() {
         format!("{output:?}").contains("refs/heads/main: it reaches an object that is damaged")
     });
 }
+
+#[test]
+fn first_read_of_a_damaged_object_continues_on_another_replica() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let (remotes, contents) =
+        ([(); 4].map(|()| cluster.create_remote()), [(); 4].map(|()| generate_random_bytes(2000)));
+    let oids: Vec<_> = remotes
+        .iter()
+        .zip(&contents)
+        .map(|(remote, content)| push_content(remote, MAIN, None, content))
+        .collect();
+    remotes.iter().for_each(|remote| _ = remote.wait_until_converged(EAST_1));
+    stop_and_damage_node(&cluster, &contents.each_ref().map(Vec::as_slice));
+    cluster.restart_nodes(&[EAST_1]);
+    cluster.wait_until_settled(EAST_1);
+
+    remotes[0].send_get(EAST_1, "/files/000000").expect_status(200);
+    GitRepository::clone_remote(&[&remotes[1].get_url(EAST_1)]);
+    let request = json!({"source": {"repository": remotes[2].name}});
+    cluster.open_remote("damaged/fork").call_api(EAST_1, "PUT", "", &request).expect_status(201);
+    let (mut pack, edited) = (PackWriter::new(ObjectFormat::Sha1), [&contents[3][..], b"edit"].concat());
+    let hash_blob = |data| refquorum_git::hash_object(ObjectFormat::Sha1, ObjectKind::Blob, data).unwrap();
+    pack.add_ref_delta(&hash_blob(&contents[3]), &refquorum_git::delta::create_delta(&contents[3], &edited));
+    let tree = add_tree(&mut pack, FileMode::FILE, [hash_blob(&edited)]);
+    let oid = add_commit(&mut pack, tree, Some(&oids[3]));
+    let update = (MAIN, Some(&*oids[3]), Some(&*oid));
+    assert_contains(
+        &remotes[3].send_raw_push(EAST_1, "", &[update], &pack.finish_pack().unwrap()),
+        "ok refs/",
+    );
+}

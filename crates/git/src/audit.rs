@@ -23,11 +23,18 @@ pub struct Auditor<'a> {
     check_level: CheckLevel,
     /// For each finished object, the index in `defects` of a defect that it reaches.
     results: OidMap<Option<u32>>,
-    defects: Vec<String>,
+    defects: Vec<Defect>,
+    checks_presence: bool,
     tree_graph: TreeGraph,
     valid_files: foldhash::HashSet<(ObjectId, SpecialFile)>,
     /// Trees that reach no defect.
     valid_trees: RecentTrees,
+}
+
+pub struct Defect {
+    pub description: String,
+    /// The linked object that the store lacks, if that is the defect.
+    pub absent_oid: Option<ObjectId>,
 }
 
 struct Frame {
@@ -59,6 +66,7 @@ impl<'a> Auditor<'a> {
             check_level: CheckLevel::Import,
             results,
             defects,
+            checks_presence: false,
             tree_graph,
             valid_files,
             valid_trees,
@@ -69,8 +77,13 @@ impl<'a> Auditor<'a> {
         Self { check_level, ..self }
     }
 
-    /// Returns the description of one defect that the pinned `root` reaches.
-    pub fn find_defect(&mut self, root: ObjectId) -> Result<Option<&str>> {
+    /// Makes [`Self::find_defect`] look up each blob, and treat an absent object as a defect.
+    pub fn with_presence_check(self) -> Self {
+        Self { checks_presence: true, ..self }
+    }
+
+    /// Returns one defect that the pinned `root` reaches.
+    pub fn find_defect(&mut self, root: ObjectId) -> Result<Option<&Defect>> {
         let mut stack: Vec<Frame> = Vec::new();
         let (mut oid, mut kind) = (root, self.reader.get_entry(&root)?.header.kind);
         let defect_index = loop {
@@ -79,9 +92,15 @@ impl<'a> Auditor<'a> {
                 Some(None) => {}
                 None => match self.check_object(oid, kind, oid == root) {
                     Ok(frame) => stack.push(frame),
-                    Err(error @ Error::InvalidObject { .. }) => break self.add_defect(error.to_string()),
+                    Err(error @ Error::InvalidObject { .. }) => {
+                        break self.add_defect(error.to_string(), None);
+                    }
                     Err(error @ Error::LimitExceeded { .. }) => {
-                        break self.add_defect(format!("invalid {kind} {oid}: {error}"));
+                        break self.add_defect(format!("invalid {kind} {oid}: {error}"), None);
+                    }
+                    Err(Error::MissingObject { oid }) if self.checks_presence => {
+                        break self
+                            .add_defect(format!("the called replica lacks the object {oid}"), Some(oid));
                     }
                     Err(error) => return Err(error),
                 },
@@ -182,7 +201,7 @@ impl<'a> Auditor<'a> {
             Err(Error::InvalidObject {
                 oid,
                 kind: ObjectKind::Tree,
-                reason: format!("it reaches an {defect}"),
+                reason: format!("it reaches an {}", defect.description),
             })
         })
     }
@@ -206,8 +225,8 @@ impl<'a> Auditor<'a> {
         Ok(links)
     }
 
-    fn add_defect(&mut self, description: String) -> u32 {
-        self.defects.push(description);
+    fn add_defect(&mut self, description: String, absent_oid: Option<ObjectId>) -> u32 {
+        self.defects.push(Defect { description, absent_oid });
         self.defects.len() as u32 - 1
     }
 
@@ -219,6 +238,11 @@ impl<'a> Auditor<'a> {
         let data = reader.load_data(&oid, kind)?;
         let similar_data = if is_tree { self.valid_trees.find_similar_tree(&data) } else { Bytes::new() };
         let links = self.check_data(oid, kind, &data, &similar_data)?;
+        for (link, _) in
+            links.added.iter().filter(|(_, kind)| self.checks_presence && *kind == ObjectKind::Blob)
+        {
+            reader.get_entry(link)?;
+        }
         let root_link = if is_tree { is_root.then_some((oid, kind)) } else { links.added.first().copied() };
         if let Some((tree, ObjectKind::Tree)) = root_link {
             self.tree_graph.check_depth(reader, tree, MAX_TREE_DEPTH, &mut |_| Ok(()))?;

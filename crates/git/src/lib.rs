@@ -39,7 +39,7 @@ pub mod upload_pack;
 mod zlib;
 
 pub use archive::{Archive, ArchiveFormat};
-pub use audit::Auditor;
+pub use audit::{Auditor, Defect};
 pub use cache::{CacheKey, ObjectCache};
 pub use cancellation::CancellationGuard;
 pub use commit_builder::{BuiltCommit, CommitRequest, FileChange, build_commit};

@@ -92,6 +92,14 @@ pub(crate) async fn confirm_answer<T>(repository: &Repository, result: Result<T>
     result
 }
 
+/// See [`Repository::redirect_after_damage`].
+pub(crate) fn redirect_after_damage<T>(repository: &Repository, result: Result<T>) -> Result<T> {
+    result.map_err(|error| match error {
+        Error::Cluster(error) => repository.redirect_after_damage(error).into(),
+        error => error,
+    })
+}
+
 impl Call<'_> {
     /// Opens the local replica, and confirms with a majority that it has the name and that the token is valid.
     pub async fn open_repository(&self, name: &RepositoryName) -> Result<Repository> {

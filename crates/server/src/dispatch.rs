@@ -22,7 +22,7 @@ use crate::audit_log::{annotate_request, start_audit_record};
 use crate::body::RequestBody;
 use crate::call::{
     Call, MAX_ATTEMPT_COUNT, Origin, REQUEST_ID_HEADER, RequestId, confirm_answer, get_protocol_version,
-    parse_repository_name,
+    parse_repository_name, redirect_after_damage,
 };
 use crate::error::{Error, Result};
 use crate::idempotency::convert_refusal;
@@ -391,7 +391,7 @@ async fn serve_repository_route(
         RepositoryRoute::CreateCommit => Box::pin(commits::create_commit(call, repository)).await,
         RepositoryRoute::CreateMerge => Box::pin(create_merge(call, repository)).await,
     };
-    match confirm_answer(repository, result).await {
+    match confirm_answer(repository, redirect_after_damage(repository, result)).await {
         Err(Error::Cluster(ClusterError::Elsewhere(_)))
             if is_first_attempt && call.hop_count == 0 && repository.is_lagging() => {}
         result => return result,

@@ -1,4 +1,4 @@
-//! Re-encodes the deltas that are too short or too deep, and repeats the audits whose findings are outdated.
+//! Re-encodes the deltas that are too short or too deep, and repeats the audits whose findings are outdated or repairable.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use crate::encoding::decode_value;
 use crate::environment::BlockingPool;
 use crate::job::{Job, JobResult, JobSpec, NextStep};
-use crate::repository::audit::{FINDINGS_KEY_PREFIX, UnclonableRef};
+use crate::repository::audit::{FINDINGS_KEY_PREFIX, UnclonableRef, list_absent_oids};
 use crate::tables::registers::records::read_stored_value;
 use crate::{Error, Repositories, Result};
 
@@ -47,7 +47,15 @@ impl Repositories {
                 let value = read_stored_value(storage, &repository, &finding.name);
                 value.is_ok_and(|value| value.and_then(|value| value.get_oid()) != Some(finding.oid))
             };
-            if decode_value::<Vec<UnclonableRef>>(&value)?.iter().any(has_changed) {
+            let findings: Vec<UnclonableRef> = decode_value(&value)?;
+            if findings.iter().any(has_changed)
+                || !self
+                    .replicas
+                    .transfer
+                    .find_peer_copies(&repository, list_absent_oids(&findings))
+                    .await
+                    .is_empty()
+            {
                 run_paced_step(job, &repository, self.audit_replica(&repository)).await;
             }
         }

@@ -230,8 +230,22 @@ impl ObjectTransfer {
         oid: ObjectId,
         peer: NodeId,
     ) -> RpcResult<bool> {
+        let Some(pack) = self.download_copy(repository, oid, peer).await? else { return Ok(false) };
+        let objects = self.context.storage.open_objects(repository);
+        let repaired_count = self.context.run_blocking(move || objects.repair_pack(pack)).await?;
+        self.context.counters.repaired_objects.inc_by(repaired_count);
+        Ok(true)
+    }
+
+    /// Returns a pack with the whole object, or `None` if `peer` has no intact copy.
+    async fn download_copy(
+        self: &Arc<Self>,
+        repository: &RepositoryId,
+        oid: ObjectId,
+        peer: NodeId,
+    ) -> RpcResult<Option<IndexedPack>> {
         let Some((header, stream)) = self.call_node(peer, ReadEntry(repository.clone(), oid)).await? else {
-            return Ok(false);
+            return Ok(None);
         };
         if header.delta.is_some() || crc32fast::hash(&stream) != header.crc32 {
             return Err(
@@ -240,13 +254,51 @@ impl ObjectTransfer {
         }
         let manifest =
             PackManifest { entries: vec![PackEntry { oid, header, offset: 0 }], prerequisites: Vec::new() };
-        let (pack, objects) = (
-            IndexedPack { manifest, data: PackData::Memory(stream) },
-            self.context.storage.open_objects(repository),
-        );
-        let repaired_count = self.context.run_blocking(move || objects.repair_pack(pack)).await?;
-        self.context.counters.repaired_objects.inc_by(repaired_count);
-        Ok(true)
+        Ok(Some(IndexedPack { manifest, data: PackData::Memory(stream) }))
+    }
+
+    /// Returns each of `oids` with the reachable members that store it.
+    pub(crate) async fn find_peer_copies(
+        self: &Arc<Self>,
+        repository: &RepositoryId,
+        oids: Vec<ObjectId>,
+    ) -> BTreeSet<(ObjectId, NodeId)> {
+        let mut copies = BTreeSet::new();
+        for peer in self.list_repair_sources(repository.group).into_iter().filter(|_| !oids.is_empty()) {
+            let result = self.call_node(peer, FindCopies(repository.clone(), oids.clone())).await;
+            copies.extend(result.into_iter().flatten().map(|oid| (oid, peer)));
+        }
+        copies
+    }
+
+    /// Copies the absent `oids`, which a ref reached at `erasure_count`, and returns whether a peer has supplied any.
+    pub(crate) async fn restore_absent_objects(
+        self: &Arc<Self>,
+        target: &TransferTarget,
+        oids: Vec<ObjectId>,
+        erasure_count: u64,
+    ) -> bool {
+        let mut restored_oids = BTreeSet::new();
+        for (oid, peer) in self.find_peer_copies(&target.id, oids).await {
+            let restore_object = async {
+                let permit = target.gate.acquire_permit()?;
+                if permit.erasure_count != erasure_count || restored_oids.contains(&oid) {
+                    return Ok(false);
+                }
+                let Some(pack) = self.download_copy(&target.id, oid, peer).await? else { return Ok(false) };
+                let objects = target.objects.clone();
+                self.context.run_blocking(move || (objects.restore_absent_objects(pack), permit).0).await?;
+                RpcResult::Ok(true)
+            };
+            match restore_object.await {
+                Ok(is_restored) => restored_oids.extend(is_restored.then_some(oid)),
+                Err(error) => {
+                    tracing::warn!(repository = ?target.id, %oid, %peer, %error, "cannot restore an absent object")
+                }
+            }
+        }
+        self.context.counters.repaired_objects.inc_by(restored_oids.len() as u64);
+        !restored_oids.is_empty()
     }
 
     /// Lets the replica vote for those of `oids` that reach no damaged object.

@@ -1,6 +1,6 @@
 //! Finds the refs that stock Git cannot clone.
 //!
-//! Version 0.1.0 accepted them, so a node audits each of its repositories once, in the background. That
+//! Version 0.1.0 accepted them, and 0.2.0 could lose an object of one, so a node audits each of its repositories once, in the background. That
 //! misses the refs which the node copies later, so only an audit after a read barrier proves a repository clonable.
 //! An update cannot make an unreachable defect reachable again: see `Update::audit_new_values`.
 
@@ -21,8 +21,8 @@ use crate::{Error, Repositories, Repository, Result};
 pub(crate) const FINDINGS_KEY_PREFIX: &[u8] = b"unclonable_refs/";
 /// Followed by a repository in which an audit after a read barrier had no finding. The value is [`AUDIT_VERSION`].
 const CLONABLE_KEY_PREFIX: &[u8] = b"clonable/";
-/// An audit with another version is repeated. Before this one, a later update could have revived a defect.
-pub(crate) const AUDIT_VERSION: u8 = 2;
+/// An audit with another version is repeated. Before this one, it looked up no blob.
+pub(crate) const AUDIT_VERSION: u8 = 3;
 const MAX_FINDING_COUNT: usize = 100;
 const OBJECT_CACHE_BYTES: u64 = 32 << 20;
 
@@ -31,6 +31,13 @@ pub struct UnclonableRef {
     pub name: RefName,
     pub oid: ObjectId,
     pub reason: String,
+    /// An object that the ref reaches and this replica lacks. It is copied once a peer has it.
+    #[serde(with = "refquorum_types::added_field")]
+    pub absent_oid: Option<ObjectId>,
+}
+
+pub(crate) fn list_absent_oids(findings: &[UnclonableRef]) -> Vec<ObjectId> {
+    findings.iter().filter_map(|finding| finding.absent_oid).collect()
 }
 
 fn build_findings_key(repository: &RepositoryId) -> Vec<u8> {
@@ -84,6 +91,7 @@ impl Repository {
                 name: name.clone(),
                 oid: target.oid,
                 reason: "it reaches an object that is damaged on the called replica, until a peer supplies an intact copy".into(),
+                absent_oid: None,
             }
             };
             Ok(damaged_refs.take(MAX_FINDING_COUNT).map(build_finding).collect())
@@ -111,20 +119,25 @@ fn find_unclonable_refs(handle: &ReplicaHandle, reservation: &Reservation) -> Re
         ObjectReader::new(&*handle.objects, &cache, CacheKey::from_repository(&handle.id))
             .with_reservation(reservation),
     )
-    .with_check_level(CheckLevel::for_import(allows_fsck_errors(&registers)));
+    .with_check_level(CheckLevel::for_import(allows_fsck_errors(&registers)))
+    .with_presence_check();
     for (name, register) in registers.iterate_prefix("refs/") {
         let Some(oid) = register.get_oid().filter(|_| findings.len() < MAX_FINDING_COUNT) else { continue };
         let pin = handle.objects.pin_objects(&[oid])?;
+        let mut absent_oid = None;
         let reason = match name.check_clonable() {
             Err(error) => Some(format!("invalid ref name: {}", error.reason)),
-            Ok(()) if pin.is_complete() => auditor.find_defect(oid)?.map(String::from),
+            Ok(()) if pin.is_complete() => auditor.find_defect(oid)?.map(|defect| {
+                absent_oid = defect.absent_oid;
+                defect.description.clone()
+            }),
             Ok(()) if handle.get_registers().get_register(name.as_str()) == Some(register) => {
                 Some(format!("the called replica lacks the object {oid}"))
             }
             // The value has been replaced and collected.
             Ok(()) => None,
         };
-        findings.extend(reason.map(|reason| UnclonableRef { name: name.clone(), oid, reason }));
+        findings.extend(reason.map(|reason| UnclonableRef { name: name.clone(), oid, reason, absent_oid }));
     }
     Ok(findings)
 }
@@ -132,8 +145,20 @@ fn find_unclonable_refs(handle: &ReplicaHandle, reservation: &Reservation) -> Re
 impl Repositories {
     pub(crate) async fn audit_refs(&self, handle: Arc<ReplicaHandle>) -> Result<Vec<UnclonableRef>> {
         let (storage, repository) = (&self.context.storage, handle.id.clone());
-        let reservation = self.context.memory_budget.create_reservation(ShortagePolicy::WaitOrExceed);
-        let findings = self.context.run_blocking(move || find_unclonable_refs(&handle, &reservation)).await?;
+        // A traversal finds one defect per ref, and a restored tree may link to further absent objects.
+        let mut previous_oids = Vec::new();
+        let findings = loop {
+            let reservation = self.context.memory_budget.create_reservation(ShortagePolicy::WaitOrExceed);
+            let (task_handle, erasure_count) = (handle.clone(), handle.transfer.gate.get_erasure_count());
+            let findings =
+                self.context.run_blocking(move || find_unclonable_refs(&task_handle, &reservation)).await?;
+            let absent_oids = list_absent_oids(&findings);
+            if std::mem::replace(&mut previous_oids, absent_oids.clone()) == absent_oids
+                || !self.transfer.restore_absent_objects(&handle.transfer, absent_oids, erasure_count).await
+            {
+                break findings;
+            }
+        };
         for UnclonableRef { name, reason, .. } in &findings {
             tracing::warn!(
                 ?repository,
@@ -153,12 +178,48 @@ impl Repositories {
 
 #[cfg(test)]
 mod tests {
+    use refquorum_git::{Limits, ObjectKind, PackData, PackWriter, hash_object, index_pack};
     use refquorum_replication::{Register, Sequence, StoredRegister, TransactionId, Value};
     use refquorum_storage::StateBatch;
     use refquorum_types::{GroupId, ObjectFormat, RepositoryKey};
 
     use super::*;
-    use crate::test_node::TestNode;
+    use crate::RefUpdate;
+    use crate::test_node::{TestNode, wait_until};
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn restores_a_blob_that_is_absent_behind_a_ref() {
+        let nodes = TestNode::start_cluster().await;
+        let (replicas, mut writer) =
+            (TestNode::create_repository(&nodes).await, PackWriter::new(ObjectFormat::Sha1));
+        let blob_oid = hash_object(ObjectFormat::Sha1, ObjectKind::Blob, b"absent").unwrap();
+        let tree = [b"100644 file\0", blob_oid.as_bytes()].concat();
+        writer.add_object(ObjectKind::Blob, b"absent");
+        writer.add_object(ObjectKind::Tree, &tree);
+        let data = bytes::Bytes::from(writer.finish_pack().unwrap());
+        let insert_pack = |(index, replica): (usize, &Repository)| {
+            let mut pack =
+                index_pack(PackData::Memory(data.clone()), &replica.get_reader(), &Limits::default())
+                    .unwrap();
+            pack.manifest.entries.retain(|entry| index == 0 || entry.oid != blob_oid);
+            replica.handle.objects.insert_pack(pack).unwrap()
+        };
+        let _pins: Vec<_> = replicas.iter().enumerate().map(insert_pack).collect();
+        let new_oid = hash_object(ObjectFormat::Sha1, ObjectKind::Tree, &tree).ok();
+        let update = RefUpdate { name: RefName::from_trusted("refs/tags/tree"), old_oid: None, new_oid };
+        let results = replicas[0].update_refs(&TestNode::build_writer(), &[update], true, None).await;
+        assert_eq!(results.unwrap(), [Ok(())]);
+        for Repository { repositories, handle, .. } in &replicas[1..] {
+            wait_until("the replica has the ref", || {
+                handle.get_registers().get_value("refs/tags/tree").is_some()
+            })
+            .await;
+            // If the first replica is not reachable yet, the background audit repeats the attempt.
+            repositories.audit_refs(handle.clone()).await.unwrap();
+            let has_blob = || handle.objects.pin_objects(&[blob_oid]).unwrap().is_complete();
+            wait_until("the replica has the blob", has_blob).await;
+        }
+    }
 
     #[tokio::test(flavor = "multi_thread")]
     async fn reports_a_ref_whose_object_is_absent() {

@@ -5,6 +5,7 @@ pub(crate) mod catalog;
 mod clone_tips;
 pub(crate) mod collection;
 pub(crate) mod confirmed;
+mod damage;
 mod group_query;
 pub(crate) mod history;
 mod inspection;

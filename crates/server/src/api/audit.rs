@@ -37,7 +37,7 @@ pub(crate) async fn list_unclonable_refs(call: &Call<'_>, name: &str) -> Result<
         },
         false => repository.list_unclonable_refs().await?,
     };
-    let convert_finding = |refquorum_cluster::UnclonableRef { name, oid, reason }| UnclonableRef {
+    let convert_finding = |refquorum_cluster::UnclonableRef { name, oid, reason, .. }| UnclonableRef {
         name: name.to_string(),
         oid: oid.to_string(),
         reason,

@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 
 use super::contents::peel_commit;
 use super::revisions::{Revision, read_objects, resolve_revisions};
-use crate::call::{Call, confirm_answer};
+use crate::call::{Call, confirm_answer, redirect_after_damage};
 use crate::error::{Error, Result};
 
 const REVISION_FIELD: &str = "source.revision";
@@ -61,7 +61,9 @@ pub(super) async fn create_fork(
         result => result?,
     };
     let default_branch = default_branch.unwrap_or_else(|| source.repository.get_default_branch().clone());
-    Ok(cluster.repositories.create_fork(catalog_request, name, default_branch, source).await?)
+    let repository = source.repository.clone();
+    let result = cluster.repositories.create_fork(catalog_request, name, default_branch, source).await;
+    Ok(result.map_err(|error| repository.redirect_after_damage(error))?)
 }
 
 async fn resolve_source(
@@ -74,7 +76,7 @@ async fn resolve_source(
     repository.check_current()?;
     let value = utf8_percent_encode(revision.as_deref().unwrap_or("HEAD"), NON_ALPHANUMERIC).to_string();
     let result = resolve_revisions(&repository, &[Revision { field: REVISION_FIELD, value: &value }]).await;
-    let (oids, pins) = confirm_answer(&repository, result).await?;
+    let (oids, pins) = confirm_answer(&repository, redirect_after_damage(&repository, result)).await?;
     if let Some(format) = object_format.filter(|format| *format != repository.get_object_format()) {
         return Err(Error::from_invalid(format_args!(
             "object_format={}, but source.repository={name} has {}",
@@ -91,6 +93,7 @@ async fn resolve_source(
             tip.map(|tip| CommitGraph::new(reader).find_merge_bases(&commit, &tip)).transpose()?;
         Ok((commit, merge_bases.into_iter().flatten().next()))
     };
-    let ((commit, merge_base), pins) = read_objects(call, &repository, pins, find_commits).await?;
+    let result = read_objects(call, &repository, pins, find_commits).await;
+    let ((commit, merge_base), pins) = redirect_after_damage(&repository, result)?;
     Ok(ForkSource { repository, commit, merge_base, pins })
 }

@@ -29,7 +29,7 @@ use super::unchanged_refs::find_unchanged_refs;
 use super::upload::{CommandSection, Upload};
 use crate::audit_log::annotate_request;
 use crate::body::RequestBody;
-use crate::call::{Call, MAX_ATTEMPT_COUNT, Origin, confirm_answer};
+use crate::call::{Call, MAX_ATTEMPT_COUNT, Origin, confirm_answer, redirect_after_damage};
 use crate::error::{Error, Result};
 use crate::metrics::PushOutcome;
 use crate::proxy::forward_call;
@@ -219,8 +219,11 @@ async fn complete_push(
                 }
             }
             Ok(repository) => {
-                confirm_answer(&repository, apply_commands(call, &repository, request, &mut upload).await)
-                    .await
+                let mut result = apply_commands(call, &repository, request, &mut upload).await;
+                if upload.is_spooled() == is_spooled {
+                    result = redirect_after_damage(&repository, result);
+                }
+                confirm_answer(&repository, result).await
             }
             Err(error) => Err(error),
         };

@@ -117,6 +117,9 @@ fn compact_files(
             engine.data_files.compaction_signal.pause_task(DELETION_POLL_INTERVAL)?;
             guard = engine.data_files.compaction_lock.lock();
         }
+        if urgency == Urgency::Background && engine.data_files.postpone_deletion(file) {
+            continue;
+        }
         let add_context =
             |error: io::Error| io::Error::new(error.kind(), format!("data file {file}: {error}"));
         result = result.and(compact_file(engine, file, should_compact, urgency).map_err(add_context));

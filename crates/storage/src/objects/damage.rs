@@ -128,6 +128,11 @@ impl ObjectStore {
         self.engine.damage_table.read_set(&self.repository, has_object)
     }
 
+    /// Returns whether an object or a file of the packed tier awaits a repair.
+    pub fn has_damage(&self) -> bool {
+        self.engine.damage_table.read_set(&self.repository, |_| true)
+    }
+
     pub fn list_damaged_objects(&self) -> Vec<ObjectId> {
         let get_oid = |damage| if let Damage::Object(oid) = damage { Some(oid) } else { None };
         self.list_damage().into_iter().filter_map(get_oid).collect()

@@ -8,7 +8,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
@@ -26,6 +26,8 @@ use crate::record::decode_value;
 use crate::scheduler::BlockingLock;
 
 const MAX_OPEN_FILE_COUNT: usize = 256;
+/// The most data files that one step of maintenance keeps open for older readers.
+const MAX_RETAINED_DESCRIPTOR_COUNT: usize = 256;
 /// The background compaction waits until 1 in this many bytes of a file is dead.
 pub const DEAD_SHARE_DIVISOR: u64 = 4;
 /// A file with live entries and fewer dead bytes is never compacted.
@@ -38,16 +40,19 @@ pub enum HiddenState {
     Abandoned,
 }
 
+/// Keeps a replaced file readable: after its deletion if it has a descriptor, and otherwise by postponing that.
+pub struct FileLease(OnceLock<Arc<File>>);
+
 pub struct DataFiles {
     directory: PathBuf,
     next_file: AtomicU64,
     /// A file with a lower number may have a tail without records.
     pub unchecked_file_bound: AtomicU64,
     descriptors: Cache<u64, Arc<File>>,
-    /// Files that stay readable after their deletion.
-    retained_files: Mutex<HashMap<u64, Weak<File>>>,
+    /// Replaced files that older readers may use.
+    retained_files: Mutex<HashMap<u64, Weak<FileLease>>>,
     /// The compactor closes these, because freeing a large file takes milliseconds.
-    released_files: Mutex<Vec<Arc<File>>>,
+    released_files: Mutex<Vec<Arc<FileLease>>>,
     usages: Mutex<Usages>,
     /// The files whose deletion has failed. No record names them any more.
     undeleted_files: Mutex<BTreeSet<u64>>,
@@ -185,34 +190,57 @@ impl DataFiles {
     pub fn open_file(&self, file: u64) -> io::Result<Arc<File>> {
         let result =
             self.descriptors.get_or_insert_with(&file, || File::open(self.get_path(file)).map(Arc::new));
-        result.or_else(|error| self.retained_files.lock().get(&file).and_then(Weak::upgrade).ok_or(error))
+        result.or_else(|error| self.find_lease(file).and_then(|lease| lease.0.get().cloned()).ok_or(error))
     }
 
-    /// Keeps those of `files` that it can open readable until the result is passed to [`Self::release_files`].
-    pub fn retain_files(&self, files: impl Iterator<Item = u64>) -> Vec<(u64, Arc<File>)> {
-        let retain_file = |file| {
-            let descriptor = self.open_file(file).ok()?;
+    fn find_lease(&self, file: u64) -> Option<Arc<FileLease>> {
+        self.retained_files.lock().get(&file).and_then(Weak::upgrade)
+    }
+
+    /// Keeps `files` readable until the result is passed to [`Self::release_files`].
+    pub fn retain_files(&self, files: impl Iterator<Item = u64>) -> Vec<(u64, Arc<FileLease>)> {
+        let retain_file = |(index, file)| {
             let mut retained_files = self.retained_files.lock();
-            let descriptor = retained_files.get(&file).and_then(Weak::upgrade).unwrap_or(descriptor);
-            retained_files.insert(file, Arc::downgrade(&descriptor));
-            Some((file, descriptor))
+            let lease = retained_files.get(&file).and_then(Weak::upgrade);
+            let lease = lease.unwrap_or_else(|| Arc::new(FileLease(OnceLock::new())));
+            retained_files.insert(file, Arc::downgrade(&lease));
+            drop(retained_files);
+            if index < MAX_RETAINED_DESCRIPTOR_COUNT {
+                self.open_leased_file(file, &lease);
+            }
+            (file, lease)
         };
-        files.filter_map(retain_file).collect()
+        files.enumerate().map(retain_file).collect()
+    }
+
+    /// If the file cannot be opened, its readers get that error too.
+    fn open_leased_file(&self, file: u64, lease: &FileLease) {
+        if let Ok(descriptor) = self.open_file(file) {
+            lease.0.get_or_init(|| descriptor);
+        }
     }
 
     pub fn is_retained(&self, file: u64) -> bool {
-        self.retained_files.lock().get(&file).is_some_and(|descriptor| descriptor.strong_count() > 0)
+        self.retained_files.lock().get(&file).is_some_and(|lease| lease.strong_count() > 0)
     }
 
-    pub fn release_files(&self, descriptors: impl Iterator<Item = Arc<File>>) {
-        self.released_files.lock().extend(descriptors);
+    /// Returns true if readers retain `file` without a descriptor. The compaction that follows its release then examines
+    /// it again.
+    pub fn postpone_deletion(&self, file: u64) -> bool {
+        let is_postponed = self.find_lease(file).is_some_and(|lease| lease.0.get().is_none());
+        self.usages.lock().compaction_candidates.extend(is_postponed.then_some(file));
+        is_postponed
+    }
+
+    pub fn release_files(&self, leases: impl Iterator<Item = Arc<FileLease>>) {
+        self.released_files.lock().extend(leases);
         self.compaction_signal.notify_work();
     }
 
     pub fn close_released_files(&self) {
-        let descriptors = std::mem::take(&mut *self.released_files.lock());
-        drop(descriptors);
-        self.retained_files.lock().retain(|_, descriptor| descriptor.strong_count() > 0);
+        let leases = std::mem::take(&mut *self.released_files.lock());
+        drop(leases);
+        self.retained_files.lock().retain(|_, lease| lease.strong_count() > 0);
     }
 
     /// Returns false while readers retain `file`. The compaction that follows its release then examines it again.
@@ -234,6 +262,7 @@ impl DataFiles {
     }
 
     pub fn delete_file(&self, file: u64) -> io::Result<()> {
+        self.find_lease(file).into_iter().for_each(|lease| self.open_leased_file(file, &lease));
         let result = remove_unused_file(&self.get_path(file));
         self.descriptors.remove(&file);
         let mut undeleted_files = self.undeleted_files.lock();

@@ -4,7 +4,6 @@
 //! or has deleted before the lookup.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::sync::Arc;
 use std::{fmt, io};
 
@@ -13,10 +12,8 @@ use foldhash::HashMap;
 use refquorum_git::{EntrySource, StoredEntry};
 use refquorum_types::ObjectId;
 
+use super::data_files::FileLease;
 use super::{ObjectStore, OidSet};
-
-/// The most data files that one step of maintenance keeps open for older readers.
-const MAX_RETAINED_FILE_COUNT: usize = 256;
 
 pub(super) type Roots = Arc<[ObjectId]>;
 
@@ -33,11 +30,11 @@ pub(super) struct PinTable {
     retained_files: Vec<RetainedFile>,
 }
 
-/// A replaced file that stays open for older readers.
+/// A replaced file that stays readable for older readers.
 struct RetainedFile {
-    /// The file is closed once no pin has a lower id.
+    /// The lease ends once no pin has a lower id.
     pin_id_bound: u64,
-    descriptor: Arc<File>,
+    lease: Arc<FileLease>,
     may_have_removed_objects: bool,
 }
 
@@ -101,7 +98,7 @@ impl Drop for Pin {
             && *pin_id_bound <= oldest_pin_id
         {
             let files = table.retained_files.extract_if(.., |file| file.pin_id_bound <= oldest_pin_id);
-            self.store.engine.data_files.release_files(files.map(|file| file.descriptor));
+            self.store.engine.data_files.release_files(files.map(|file| file.lease));
         }
     }
 }
@@ -136,7 +133,7 @@ impl ObjectStore {
         self.pins.lock().awaited_garbage = oids;
     }
 
-    /// Keeps `files` readable after their deletion, until the current pins are dropped.
+    /// Keeps `files` readable until the current pins are dropped.
     pub(super) fn retain_files_for_pins(
         &self,
         files: impl Iterator<Item = u64>,
@@ -146,10 +143,10 @@ impl ObjectStore {
             return;
         }
         let pin = self.register_pin([].into());
-        let files = self.engine.data_files.retain_files(files.take(MAX_RETAINED_FILE_COUNT));
-        let files = files.into_iter().map(|(file, descriptor)| RetainedFile {
+        let files = self.engine.data_files.retain_files(files);
+        let files = files.into_iter().map(|(file, lease)| RetainedFile {
             pin_id_bound: pin.id,
-            descriptor,
+            lease,
             may_have_removed_objects: may_have_removed_objects(file),
         });
         self.pins.lock().retained_files.extend(files);

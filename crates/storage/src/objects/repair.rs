@@ -29,28 +29,31 @@ impl ObjectStore {
         self.engine.block_until_all_indexed().map(|()| repaired_count)
     }
 
+    /// Stores the whole entries of `pack`, to which stored objects link although they are absent. Fails if one has
+    /// another hash. Blocks.
+    pub fn restore_absent_objects(&self, pack: IndexedPack) -> io::Result<()> {
+        check_manifest(&pack).map_err(io::Error::other)?;
+        let (_guard, data) = (self.maintenance_lock.lock(), &Content::open_pack(&pack.data));
+        let (source, cache) =
+            (PackSource::new(self, &pack.manifest.entries, data), ObjectCache::new(OBJECT_CACHE_BYTES));
+        for copy in pack.manifest.entries.iter().map(locate_in_pack) {
+            source.check_hash(&cache, &copy)?;
+            self.store_whole_copy(&source, &cache, &copy)?;
+        }
+        self.engine.block_until_all_indexed()
+    }
+
     /// Like [`Self::repair_pack`], for `entries` of `data`. The caller holds `maintenance_lock` or pins the objects.
     pub(super) fn repair_entries(&self, entries: &[PackEntry], data: &Content) -> io::Result<u64> {
         if entries.is_empty() {
             return Ok(0);
         }
-        let source = PackSource {
-            store: self,
-            entries: entries.iter().map(|entry| (entry.oid, entry)).collect(),
-            data,
-        };
-        let cache = ObjectCache::new(OBJECT_CACHE_BYTES);
-        let reader = ObjectReader::new(&source, &cache, CacheKey::from_repository(&self.repository));
+        let (source, cache) = (PackSource::new(self, entries, data), ObjectCache::new(OBJECT_CACHE_BYTES));
         let mut repaired_count = 0;
         for copy in entries.iter().map(locate_in_pack) {
             let unreadable_entries = self.list_unreadable_entries(&copy.oid)?;
             if !unreadable_entries.is_empty() {
-                if !reader.verify_hash(&copy).map_err(convert_git_error)? {
-                    return Err(io::Error::other(format!(
-                        "the copy of object {} has another hash",
-                        copy.oid
-                    )));
-                }
+                source.check_hash(&cache, &copy)?;
                 // The record of the damaged pack precedes the copy, which the collector keeps because of it.
                 unreadable_entries.iter().for_each(|entry| self.request_pack_repair(entry));
                 self.store_whole_copy(&source, &cache, &copy)?;
@@ -221,6 +224,20 @@ struct PackSource<'a> {
     store: &'a ObjectStore,
     entries: HashMap<ObjectId, &'a PackEntry>,
     data: &'a Content,
+}
+
+impl<'a> PackSource<'a> {
+    fn new(store: &'a ObjectStore, entries: &'a [PackEntry], data: &'a Content) -> Self {
+        Self { store, entries: entries.iter().map(|entry| (entry.oid, entry)).collect(), data }
+    }
+
+    fn check_hash(&self, cache: &ObjectCache, copy: &StoredEntry) -> io::Result<()> {
+        let reader = ObjectReader::new(self, cache, CacheKey::from_repository(&self.store.repository));
+        match reader.verify_hash(copy).map_err(convert_git_error)? {
+            true => Ok(()),
+            false => Err(io::Error::other(format!("the copy of object {} has another hash", copy.oid))),
+        }
+    }
 }
 
 impl EntrySource for PackSource<'_> {

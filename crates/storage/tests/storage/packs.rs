@@ -800,3 +800,36 @@ fn divides_a_large_commit_into_packs_that_are_closed_under_links() {
         fixture.assert_healthy();
     }
 }
+
+#[test]
+fn reader_keeps_each_of_many_files_that_one_packing_replaces() {
+    let mut fixture = Fixture::new();
+    fixture.options.packing.min_size.object_count = 8;
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let base = generate_bytes(0, 9000);
+    let contents = (0..300u32).map(|index| [&base[..], &index.to_be_bytes()].concat());
+    let insert_file = |content: Vec<u8>| {
+        let mut builder = PackBuilder::default();
+        let oid = builder.add_blob(&content);
+        store.insert_pack(builder.build_file_pack(&storage)).unwrap();
+        store.find_entry(&oid).unwrap().unwrap()
+    };
+    let entries: Vec<_> = contents.clone().map(insert_file).collect();
+    let pin = store.pin_objects(&[]).unwrap();
+    // The segment stores the versions as deltas, so a reader cannot continue there.
+    pack_versions(&store, contents);
+    let has_file = |index: usize| fixture.get_path(&format!("data/{}", entries[index].file)).exists();
+    wait_until("the background compaction deletes a file", || !has_file(0));
+    // This waits for the end of that compaction.
+    storage.erase_dead_bytes(&[]).unwrap();
+    let read_entries =
+        || entries.iter().for_each(|entry| store.read_entry(entry, 0, &mut [0; 9000]).unwrap());
+    read_entries();
+    assert!(has_file(299));
+    storage.erase_dead_bytes(&[REPOSITORY]).unwrap();
+    assert!(!has_file(299));
+    read_entries();
+    drop(pin);
+    fixture.assert_healthy();
+}

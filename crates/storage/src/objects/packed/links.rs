@@ -127,7 +127,7 @@ impl ObjectStore {
 
     /// A repository that gets a link does not get the records of its damage.
     pub(crate) fn check_intact(&self) -> io::Result<()> {
-        match self.has_damaged_objects() || self.has_damaged_files() {
+        match self.has_damage() {
             true => Err(io::Error::other(format!("{:?} awaits the repair of damage", self.repository))),
             false => Ok(()),
         }

@@ -58,9 +58,15 @@ impl Repositories {
         };
         let peers = self.context.list_responsive_replicas(request.fork.group);
         let mut calls: FuturesUnordered<_> = peers.into_iter().map(start_call).collect();
+        let source = self.context.storage.open_objects(&request.source);
         let own_copy = self.context.spawn_task(request.store_objects(self.clone(), self.context.node_id));
         let pin = own_copy.await.map_err(|error| {
-            Error::Overloaded(format!("this replica cannot store the objects of the fork: {error}"))
+            let message = format!("this replica cannot store the objects of the fork: {error}");
+            if source.has_damage() {
+                std::io::Error::other(message).into()
+            } else {
+                Error::Overloaded(message)
+            }
         })?;
         let (mut copy_count, mut cause) = (1, String::new());
         while copy_count < QUORUM_SIZE {
