@@ -24,6 +24,8 @@ const MAX_REQUESTED_OID_COUNT: usize = 1 << 16;
 /// The receivers of an attachment verify the stored objects on which it relies while reads of its refs wait. A pack
 /// that relies on more bytes is replicated before its transaction.
 const MAX_ATTACHED_DEPENDENCY_BYTES: u64 = 32 << 20;
+/// The insertion of a pack that relies on more bytes runs on the blocking pool.
+const MAX_INLINE_DEPENDENCY_BYTES: u64 = 4 << 20;
 
 /// What the later stages need of a pack. The default stands for an update without one.
 #[derive(Default)]
@@ -112,12 +114,20 @@ impl ConfirmedRepository {
 }
 
 impl Update<'_> {
-    /// Returns false if `pack` exceeds `max_stored_size`, which is final only after a read of all refs.
+    /// Returns false if `pack` exceeds `max_stored_size`, which is final only after a read of all refs, or if the
+    /// verification of its dependencies would stall an async worker.
     pub(super) fn store_inline_pack(
         &mut self,
         confirmed: &ConfirmedRepository,
         pack: ValidatedPack,
     ) -> Result<bool, GitError> {
+        if !confirmed
+            .handle
+            .objects
+            .has_dependencies_within(&pack.pack.manifest, MAX_INLINE_DEPENDENCY_BYTES)?
+        {
+            return Ok(false);
+        }
         let (stored_pack, pin) = match confirmed.store_pack(pack, &[]) {
             Err(GitError::LimitExceeded { name: MAX_STORED_SIZE_NAME, .. }) => return Ok(false),
             result => result?,
