@@ -231,6 +231,8 @@ fn pair_root_trees(
     }
     let (mut tip_pairs, mut other_pairs) = (Vec::new(), Vec::new());
     let mut pending: Vec<_> = external_trees.keys().copied().collect();
+    // The first pair of a merge's tree determines the linked objects, which must not depend on a hash seed.
+    pending.sort_unstable();
     while let Some(parent) = pending.pop() {
         let old_tree = external_trees[&parent];
         for (child, new_tree) in children.remove(&parent).unwrap_or_default() {
