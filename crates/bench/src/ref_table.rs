@@ -62,7 +62,11 @@ impl RefTable {
     }
 
     pub fn get_index(&self, name: &str) -> usize {
-        self.0.binary_search_by(|tracked| tracked.name.as_str().cmp(name)).expect("the ref is in the table")
+        self.find_index(name.as_bytes()).expect("the ref is in the table")
+    }
+
+    pub fn find_index(&self, name: &[u8]) -> Option<usize> {
+        self.0.binary_search_by(|tracked| tracked.name.as_bytes().cmp(name)).ok()
     }
 
     pub fn find_range(&self, prefix: &str) -> Range<usize> {

@@ -1,5 +1,6 @@
 //! Builds the agents' pushes ahead of their send times, and sends them.
 
+use std::collections::BTreeSet;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -257,9 +258,12 @@ impl Workload<'_> {
         if options.is_unscoped || !self.run.target.is_cluster() {
             self.table.check_listing(self.table.find_range("refs/"), refs, sent_at)?;
         } else {
-            // Every agent's ref sorts before main.
-            let own_index = Some(branch.ref_index).filter(|index| *index != self.main.ref_index);
-            self.table.check_listing(own_index.into_iter().chain([self.main.ref_index]), refs, sent_at)?;
+            // The other branches are optional, because only the small directories are advertised.
+            let refs = refs.collect::<Result<Vec<_>, _>>()?;
+            let listed_indexes = refs.iter().filter_map(|(name, _)| self.table.find_index(name));
+            let indexes: BTreeSet<_> =
+                listed_indexes.chain([branch.ref_index, self.main.ref_index]).collect();
+            self.table.check_listing(indexes, refs.into_iter().map(Ok), sent_at)?;
         }
         Ok(own_value)
     }

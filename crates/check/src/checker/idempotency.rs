@@ -46,6 +46,10 @@ fn reduce_attempts(
     let mut operations = Vec::from_iter(
         first_writer.map(|writer| convert_attempt(first_success.unwrap_or(writer), writer.start)),
     );
+    let first_start =
+        select_attempts(|response| matches!(response, Response::Rejected(..)) || response.is_indefinite())
+            .map(|attempt| attempt.start)
+            .min();
     for rejection in select_attempts(|response| matches!(response, Response::Rejected(..))) {
         if first_success.is_some_and(|success| success.end < rejection.start) {
             violations.push(Violation::from_operation(
@@ -54,7 +58,8 @@ fn reduce_attempts(
                 rejection,
             ));
         }
-        operations.push(convert_attempt(rejection, rejection.start));
+        // A rejection is final, so an attempt can get the one of an earlier attempt.
+        operations.push(convert_attempt(rejection, first_start.unwrap_or(rejection.start)));
     }
     operations
 }

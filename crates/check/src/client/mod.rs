@@ -211,7 +211,18 @@ impl Remote<'_> {
         self.record_operation("advertisement", Request::ReadRefs(patterns.to_vec()), || {
             let path = format!("/{}.git/info/refs?service={service}", self.repository);
             let body = self.send_request(&HttpRequest::from_path("GET", path))?;
-            collect_git_refs(patterns, protocol::iterate_advertised_refs(&body).map_err(classify_failure)?)
+            let is_covered = |name: &[u8]| {
+                patterns.iter().any(|pattern| match pattern.strip_suffix('*') {
+                    Some(prefix) => name.starts_with(prefix.as_bytes()),
+                    None => name == pattern.as_bytes(),
+                })
+            };
+            // A push advertisement also has the tags, and the branches of small directories.
+            let is_shared = |name: &[u8]| name.starts_with(b"refs/heads/") || name.starts_with(b"refs/tags/");
+            let lines = protocol::iterate_advertised_refs(&body).map_err(classify_failure)?;
+            let lines =
+                lines.filter(|line| !matches!(line, Ok((name, _)) if is_shared(name) && !is_covered(name)));
+            collect_git_refs(patterns, lines)
         })
     }
 

@@ -168,7 +168,8 @@ impl Scenario<'_> {
         let ((mut connection, _permit), host) =
             (remote.pool.open_connection().await?, &remote.pool.endpoint.host);
         let response = connection.exchange_request(host, &remote.build_advertisement_request()).await?;
-        let refs = iterate_advertised_refs(get_body(response, 200)?)?.collect::<Result<Vec<_>, _>>()?;
+        let mut refs = iterate_advertised_refs(get_body(response, 200)?)?.collect::<Result<Vec<_>, _>>()?;
+        refs.retain(|(name, _)| [agent.name.as_bytes(), MAIN_REF.as_bytes()].contains(name));
         let own_ref = agent.value.map(|oid| (agent.name.as_bytes(), oid));
         let expected_refs = own_ref.into_iter().chain([(MAIN_REF.as_bytes(), self.fixture.commit_oid)]);
         check_equality("the advertisement", refs, expected_refs.collect())?;
