@@ -57,6 +57,8 @@ impl WriteRules {
 #[derive(Deserialize)]
 pub(crate) struct RepositoryDescription {
     pub id: String,
+    /// Nodes of releases up to 0.7.0 send none.
+    pub origin_id: Option<String>,
     #[serde(flatten)]
     pub settings: RepositorySettings,
     pub max_stored_size: Option<u64>,

@@ -54,7 +54,19 @@ impl<'a> TransferMarker<'a> {
             "object_format": self.settings.object_format,
             "transfer_state": state,
         });
-        match self.client.call_api_once::<Value>(Method::PUT, &format!("repos/{}", self.name), &request) {
+        let create_repository = |request: &Value| {
+            self.client.call_api_once::<Value>(Method::PUT, &format!("repos/{}", self.name), request)
+        };
+        if let Some(origin_id) = self.recorded_settings.and_then(|settings| settings.origin_id.as_deref()) {
+            let mut request = request.clone();
+            request["origin_id"] = origin_id.into();
+            match create_repository(&request) {
+                // The cluster version is below 8.
+                Err(error) if super::push::is_rejected_with(&error, "origin_id") => {}
+                result => return result.map(drop),
+            }
+        }
+        match create_repository(&request) {
             Err(error) if version_6::is_transfer_state_rejected(&error) => {
                 version_6::create_marked_repository(self)
             }
@@ -83,7 +95,7 @@ impl<'a> TransferMarker<'a> {
     pub fn finish_transfer(&self) -> Result<bool> {
         let (description, mut request) = (self.read_description()?, Map::new());
         let (recorded_limit, recorded_rules, needs_fsck_errors) = match self.recorded_settings {
-            Some(RecordedSettings { max_stored_size, write_rules, allow_fsck_errors }) => (
+            Some(RecordedSettings { max_stored_size, write_rules, allow_fsck_errors, origin_id: _ }) => (
                 Some(*max_stored_size),
                 write_rules.as_ref(),
                 *allow_fsck_errors && !description.allow_fsck_errors,

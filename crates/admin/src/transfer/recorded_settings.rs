@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::client::{RepositoryDescription, WriteRules};
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct RecordedSettings {
     /// A restore sets it last, because the objects may exceed it.
     pub max_stored_size: Option<u64>,
@@ -14,6 +14,8 @@ pub(super) struct RecordedSettings {
     pub write_rules: Option<WriteRules>,
     #[serde(default)]
     pub allow_fsck_errors: bool,
+    /// `None` if the repository is its own origin, or for an export of a release up to 0.7.0. Only a creation sets it.
+    pub origin_id: Option<String>,
 }
 
 impl RecordedSettings {
@@ -22,26 +24,31 @@ impl RecordedSettings {
             max_stored_size,
             ref write_rules,
             allow_fsck_errors,
-            id: _,
+            ref id,
+            ref origin_id,
             settings: _,
             settings_version: _,
             erasure_version: _,
             transfer_state: _,
         } = *description;
-        Self { max_stored_size, write_rules: write_rules.clone(), allow_fsck_errors }
+        let origin_id = origin_id.clone().filter(|origin_id| origin_id != id);
+        Self { max_stored_size, write_rules: write_rules.clone(), allow_fsck_errors, origin_id }
     }
 
     /// Returns whether an export of `description` would record the same settings.
     pub fn matches_description(&self, description: &RepositoryDescription) -> bool {
-        let Self { max_stored_size, write_rules, allow_fsck_errors } = Self::from_description(description);
+        let Self { max_stored_size, write_rules, allow_fsck_errors, origin_id } =
+            Self::from_description(description);
         self.max_stored_size == max_stored_size
             && self.write_rules.clone().unwrap_or_default() == write_rules.unwrap_or_default()
             && self.allow_fsck_errors == allow_fsck_errors
+            && origin_id.is_none_or(|origin_id| self.origin_id == Some(origin_id))
     }
 
     /// Returns whether a restore has nothing to change in `description`. Nothing clears `allow_fsck_errors`.
     pub fn is_restored(&self, description: &RepositoryDescription) -> bool {
-        let Self { max_stored_size, write_rules, allow_fsck_errors } = Self::from_description(description);
+        let Self { max_stored_size, write_rules, allow_fsck_errors, origin_id: _ } =
+            Self::from_description(description);
         self.max_stored_size == max_stored_size
             && self.write_rules.as_ref().is_none_or(|rules| *rules == write_rules.unwrap_or_default())
             && (allow_fsck_errors || !self.allow_fsck_errors)

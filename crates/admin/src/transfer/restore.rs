@@ -92,7 +92,9 @@ pub(crate) fn restore_repositories(
         has_generation.store(true, Ordering::Relaxed);
         let chain = store.read_chain(number)?;
         let manifest = &chain.get_last().manifest;
-        let recorded_settings = manifest.id.is_some().then_some(&manifest.recorded_settings);
+        let mut settings = manifest.recorded_settings.clone();
+        settings.origin_id = settings.origin_id.or(manifest.id.clone());
+        let recorded_settings = manifest.id.is_some().then_some(&settings);
         restore_chain(
             &Import { client, name, destination, bar, recorded_settings, allows_fast_forwards: false },
             &chain,
