@@ -28,6 +28,8 @@ pub struct Capabilities {
     pub side_band: bool,
     pub atomic: bool,
     pub push_options: bool,
+    /// The client has named itself, which it does only after an advertisement.
+    pub agent: bool,
 }
 
 /// Everything before the pack. `commands` is empty for Git's probe request, `0000`.
@@ -110,6 +112,7 @@ impl PushParser {
                 b"side-band-64k" => capabilities.side_band = true,
                 b"atomic" => capabilities.atomic = true,
                 b"push-options" => capabilities.push_options = true,
+                _ if capability.starts_with(b"agent=") => capabilities.agent = true,
                 _ => check_format_capability(self.format, capability)?,
             }
         }

@@ -67,6 +67,7 @@ impl Update<'_> {
                 self.reject_commands(vec![(self.commands.len() - 1, Rejection::Stale { actual: None })]);
                 continue;
             }
+            self.check_resent_push(snapshot.get_registers()).await?;
             let StoredPack { attachment, attached_oids, .. } = &self.stored_pack;
             let (request, intent) =
                 self.build_transaction(snapshot, &permit, attachment.clone(), attached_oids.clone()).await;

@@ -79,6 +79,7 @@ impl Update<'_> {
             || !self.allows_unstored_objects(&snapshot.settings)
             || !self.is_within_scope_limits()
             || self.check_space_for_refs().is_err()
+            || self.find_suspected_resend(snapshot.get_registers()).await?.is_some()
         {
             return Ok(false);
         }

@@ -18,6 +18,7 @@ pub(super) mod landing;
 mod large_updates;
 mod policy;
 mod replicate;
+pub(super) mod resent_pushes;
 mod scope_limit;
 mod streamed;
 #[cfg(test)]
@@ -62,6 +63,9 @@ pub struct Writer {
     pub is_import: bool,
     /// Set for an admin token, which `read_only` and `protected_refs` do not bind.
     pub is_admin: bool,
+    /// Set for a push that follows an advertisement, and that its HTTP library may send twice. Its outcome is unknown if
+    /// the token has made the same change before, unless it has got an advertisement since.
+    pub may_be_resent: bool,
     /// Replaces the credential's token in the history and in events, for an update on behalf of several tokens.
     pub actor_override: Option<Option<Arc<Actor>>>,
     /// Validates a pack that is too large for an async worker.
@@ -81,6 +85,7 @@ impl Writer {
             namespace_prefixes,
             is_import: false,
             is_admin: false,
+            may_be_resent: false,
             actor_override: None,
             validation_pool: BlockingPool::LowPriority,
         }
@@ -191,6 +196,7 @@ impl Repository {
         if let ([RefUpdate { name, .. }], [result, ..]) = (updates, &update.results[..]) {
             self.record_result(name, result);
         }
+        self.check_stale_push(writer, updates, &update.results).await?;
         Ok(update.results)
     }
 
