@@ -1,4 +1,4 @@
-//! Pushes that include refs which the advertisement of a scoped token omits.
+//! Pushes that include refs outside the scope of their token.
 
 use crate::harness::*;
 
@@ -68,16 +68,54 @@ fn rejects_a_wrong_old_oid_although_the_ref_has_the_new_oid() {
 }
 
 #[test]
-fn rejected_atomic_push_acknowledges_no_unchanged_ref() {
+fn rejects_the_creation_of_an_existing_ref_outside_the_scope() {
     let cluster = TestCluster::get_shared();
     let remote = cluster.create_remote();
     let local = push_release(&remote, 0);
-    let (refs, agent) = (local.list_refs(), remote.issue_token(&["refs/heads/release"], 600));
-    for (name, reason) in [("refs/heads/release", "stale ref"), ("refs/heads/other", "permission denied")] {
-        let updates =
-            [("refs/tags/v1", None, Some(&*refs["refs/tags/v1"])), (name, None, Some(&*refs[MAIN]))];
+    let oid = local.resolve_revision("main");
+    remote.update_refs(EAST_1, &[("refs/claims/7", None, Some(&oid))]).expect_status(200);
+    let (refs, agent) = (remote.list_refs(EAST_1), remote.issue_token(&["refs/heads/agent"], 600));
+    for name in ["refs/claims/7", "refs/tags/v1", "refs/heads/release"] {
+        let updates = [(name, None, Some(&*refs[name])), ("refs/heads/agent", None, Some(&*oid))];
         let report = agent.send_raw_push(WEST_1, "atomic", &updates, &local.create_pack(&["v1"]));
-        assert_contains(&report, &format!("ng {name} {reason}"));
-        assert_contains(&report, "ng refs/tags/v1 atomic update failed");
+        assert_contains(&report, &format!("ng {name} permission denied"));
+        assert_contains(&report, "ng refs/heads/agent atomic update failed");
     }
+    assert_eq!(remote.list_refs(EAST_1), refs);
+}
+
+#[test]
+fn advertises_the_shared_branches_but_not_those_of_many_agents() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    let local = push_release(&remote, 0);
+    local.run_git(&["branch", "stable/1.0"]);
+    local.run_git(&["push", &remote.get_url(EAST_1), "stable/1.0"]);
+    let oid = local.commit_file("file", "agent");
+    let names: Vec<_> = (0..300).map(|index| format!("refs/heads/agents/{index}/work")).collect();
+    let base = local.resolve_revision("main");
+    let updates: Vec<_> = names.iter().map(|name| (name.as_str(), None, Some(base.as_str()))).collect();
+    remote.update_refs(EAST_1, &updates).expect_status(200);
+    let agent = remote.issue_token(&["refs/heads/agent"], 600);
+    local.run_git(&["push", "--all", "--atomic", &agent.get_url(EAST_1)]);
+    assert_eq!(remote.read_ref(WEST_1, "refs/heads/agent"), Some(oid));
+    let advertisement = agent.read_push_advertisement(EAST_1);
+    assert!(!advertisement.contains("refs/heads/agents/"), "advertisement={advertisement}");
+}
+
+#[test]
+fn sends_no_stored_malformed_tag_again() {
+    let (cluster, local) = (TestCluster::get_shared(), GitRepository::create_empty());
+    let oid = local.commit_file("file", "base");
+    let tag = format!(
+        "object {oid}\ntype commit\ntag v1\ntagger A\0 <a@example.com> 1700000000 +0000\n\nRelease\n"
+    );
+    let tag_oid = local
+        .run_git_with_input(&["hash-object", "-w", "--literally", "-t", "tag", "--stdin"], tag.as_bytes());
+    local.run_git(&["update-ref", "refs/tags/v1", String::from_utf8_lossy(tag_oid.as_ref()).trim()]);
+    let remote = cluster.create_remote();
+    cluster.run_admin(&format!("repo import {} {}", remote.name, local.get_path().display()));
+    local.commit_file("file", "agent");
+    let url = remote.issue_token(&["refs/heads/agent"], 600).get_url(WEST_1);
+    local.run_git(&["push", "--follow-tags", &url, "HEAD:refs/heads/agent"]);
 }

@@ -9,7 +9,7 @@ fn pushes_with_a_base_oid_while_no_ref_is_advertised() {
     let cluster = TestCluster::get_shared();
     let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
     let base_oid = local.commit_file("file", "1");
-    local.run_git(&["push", &remote.get_url(EAST_1), "HEAD:refs/heads/master"]);
+    local.run_git(&["push", &remote.get_url(EAST_1), "HEAD:refs/other/base"]);
     let request = json!({
         "repository": remote.name, "write": ["refs/heads/topic"], "ttl_seconds": 3600, "base_oid": base_oid,
     });
@@ -19,7 +19,7 @@ fn pushes_with_a_base_oid_while_no_ref_is_advertised() {
     assert_contains(&scoped.read_push_advertisement(EAST_1), &format!("{base_oid} .have"));
     let oid = local.commit_file("file", "2");
     local.run_git(&["push", &scoped.get_url(EAST_1), "HEAD:refs/heads/topic"]);
-    remote.assert_refs(&[("refs/heads/master", &base_oid), ("refs/heads/topic", &oid)]);
+    remote.assert_refs(&[("refs/heads/topic", &oid), ("refs/other/base", &base_oid)]);
 }
 
 #[test]

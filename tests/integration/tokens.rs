@@ -49,7 +49,7 @@ fn scoped_token_reads_everything_and_writes_only_its_refs() {
     let advertisement = scoped_remote.read_push_advertisement(WEST_2);
     assert_contains(&advertisement, &format!("{agent_oid} {AGENT_REF}"));
     assert_contains(&advertisement, &format!("{main_oid} {MAIN}"));
-    assert!(!advertisement.contains(other_ref), "{advertisement}");
+    assert_contains(&advertisement, &format!("{main_oid} {other_ref}"));
 
     for ref_name in [MAIN, other_ref, "refs/heads/agents/43/work", "refs/tags/v1"] {
         assert_contains(

@@ -28,7 +28,7 @@ use crate::state::Server;
 
 pub(super) const RESULT_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-upload-pack-result");
 /// A request that names more refs and prefixes reads all refs.
-pub(super) const MAX_SELECTOR_COUNT: usize = 64;
+const MAX_SELECTOR_COUNT: usize = 64;
 /// The key of a cached pack can cover every tag. With more tags, a blocking thread computes it.
 const MAX_INLINE_TAG_COUNT: usize = 512;
 /// Bounds the oids of one request to the peers.

@@ -39,14 +39,19 @@ fn compute_token_hash(claims: &Claims) -> u64 {
     claims.get_id() as u64 ^ (claims.get_id() >> 64) as u64
 }
 
-/// Asks the peers for the clones of a token before its first push, if this node knows of none.
-pub(super) async fn copy_missing_tips(claims: &Claims, repository: &Repository) {
-    let (token_hash, refs) = (compute_token_hash(claims), repository.get_local_refs());
-    let has_ref = claims.get_write_scope().get_patterns().iter().any(|pattern| match pattern {
+pub(super) fn has_writable_ref(claims: &Claims, refs: &RefSnapshot) -> bool {
+    claims.get_write_scope().get_patterns().iter().any(|pattern| match pattern {
         RefPattern::Name(name) => refs.get_ref(name.as_str()).is_some(),
         RefPattern::Prefix(prefix) => refs.iterate_prefix(prefix).next().is_some(),
-    });
-    if !has_ref && repository.list_clone_tips(token_hash).is_empty() {
+    })
+}
+
+/// Asks the peers for the clones of a token before its first push, if this node knows of none.
+pub(super) async fn copy_missing_tips(claims: &Claims, repository: &Repository) {
+    let token_hash = compute_token_hash(claims);
+    if !has_writable_ref(claims, &repository.get_local_refs())
+        && repository.list_clone_tips(token_hash).is_empty()
+    {
         Box::pin(repository.copy_clone_tips(token_hash)).await;
     }
 }

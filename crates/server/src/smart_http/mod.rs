@@ -7,7 +7,6 @@ mod keepalive;
 mod landing;
 pub(crate) mod push;
 pub(crate) mod push_connection;
-mod unchanged_refs;
 mod upload;
 
 use refquorum_cluster::{RefSnapshot, Repository};

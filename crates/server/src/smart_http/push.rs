@@ -3,6 +3,7 @@
 //! libcurl sends a POST again if a reused connection closes before the first byte of the response, which
 //! [`super::push_connection`] makes harmless. For a client whose proxy keeps the connection open, the called node
 //! also flushes the response headers before it commits the push or passes it to a peer, which covers its own crash.
+//! The history of its ref reveals a push that is resent all the same: see `Writer::may_be_resent`.
 
 use std::collections::HashSet;
 use std::convert::Infallible;
@@ -25,7 +26,6 @@ use tokio::sync::Notify;
 
 use super::landing::{encode_stored_notice, is_landing, land_push};
 use super::push_connection::consume_push_permission;
-use super::unchanged_refs::find_unchanged_refs;
 use super::upload::{CommandSection, Upload};
 use crate::audit_log::annotate_request;
 use crate::body::RequestBody;
@@ -282,10 +282,7 @@ async fn apply_commands(
     for name in call.claims.get_write_scope().iterate_likely_refs(repository.get_default_branch()) {
         repository.record_push_request(name);
     }
-    let rejected_commands =
-        request.commands.iter().enumerate().filter(|(index, _)| results[*index].is_err()).collect();
-    let unchanged_indexes = find_unchanged_refs(call, repository, rejected_commands).await?;
-    let has_rejection = updates.len() + unchanged_indexes.len() < results.len();
+    let has_rejection = updates.len() < results.len();
     let is_atomic = request.capabilities.atomic;
     let update_results = if updates.is_empty() || (is_atomic && has_rejection) {
         vec![Err(RefError::AtomicFailure); updates.len()]
@@ -296,6 +293,7 @@ async fn apply_commands(
             writer.set_pack_streams(streams);
             pack = Some(data);
         }
+        writer.may_be_resent = request.capabilities.agent;
         writer.is_import =
             call.claims.is_admin() && request.push_options.iter().any(|option| option[..] == *b"import");
         repository.update_refs(&writer, &updates, is_atomic, pack).await?
@@ -303,11 +301,6 @@ async fn apply_commands(
     let pending_results = results.iter_mut().filter(|result| result.is_ok());
     for ((result, update), update_result) in pending_results.zip(&updates).zip(update_results) {
         *result = update_result.map_err(|error| format_rejection(&update.name, &error));
-    }
-    let is_aborted =
-        is_atomic && results.iter().filter(|result| result.is_err()).count() > unchanged_indexes.len();
-    for index in unchanged_indexes {
-        results[index] = if is_aborted { Err(RefError::AtomicFailure.to_string()) } else { Ok(()) };
     }
     Ok(results)
 }

@@ -1,0 +1,9 @@
+# B457: the creation of an existing ref got `ok`
+
+- **Finder:** an independent tester (a model).
+- **Symptom:** An atomic push that created an existing ref outside its token's scope was acknowledged.
+- **Cause:** Since B124, such a command was a read, because Git sends it for each unadvertised ref with `--follow-tags`, `--tags` or `--all`.
+- **Fix:** The command is rejected. The advertisement has all tags, and the branches outside large directories, so Git does not send it.
+- **Rejected option:** With all branches, each of 20,000 agents would download the refs of all others, and wait for their updates.
+- **Cost:** A scoped advertisement grows with the tags, and its barrier covers up to 256 other branches. `--all` fails for a local copy of a branch in an omitted directory.
+- **Tests:** `follow_tags::rejects_the_creation_of_an_existing_ref_outside_the_scope` and `advertises_the_shared_branches_but_not_those_of_many_agents`.
