@@ -40,15 +40,14 @@ Every refusal of a request with the header is therefore a 504. `Refquorum-Attemp
 that knows all of its attempts.
 
 **Wrong guess:** the field `idempotency_key` could keep its 503. libcurl repeats such a commit too. The called node now reads the
-body of a refused commit. Without memory for that body it answers 503, because a 504 for all commits would make those without a
-key unrepeatable under overload.
+body of a refused commit. A body that it cannot read may have the field, so that refusal is a 504 too.
 
 ## Commands
 
 **Wrong guess:** the commands could send the header, and omit it after `upgrade_required`. A node of 0.6.0 ignores the header,
 so a repetition would take effect twice. They read `cluster_version` once instead.
 
-**Wrong guess:** the rejection of a repetition decides the command. It leaves no receipt, so a first attempt that waits in a paused
+**Wrong guess:** the rejection of a repetition decides the command. Before cluster version 8 it leaves no receipt, so a first attempt that waits in a paused
 node can still delete a repository that is created later. Only a success ends an unknown outcome.
 
 ## Signed requests

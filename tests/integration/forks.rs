@@ -160,11 +160,11 @@ fn erasure_names_the_forks_and_changes_none() {
         let request = json!({"retention_seconds": 0, "erase": true});
         let result = remote.call_api(EAST_2, "POST", "/gc", &request).expect_json(200);
         assert_clone(remote, WEST_2, &base);
-        json!([result["forks"], result["deleted_forks"]])
+        json!(["forks", "deleted_forks", "relatives", "deleted_relatives"].map(|field| &result[field]))
     };
-    assert_eq!(erase_secret(&second), json!([[], []]));
+    assert_eq!(erase_secret(&second), json!([[], [], [source.name, nested.name], [deleted.name]]));
     assert_clone(&source, EAST_1, &oid);
-    assert_eq!(erase_secret(&source), json!([[nested.name, second.name], [deleted.name]]));
+    assert_eq!(erase_secret(&source), json!([[nested.name, second.name], [deleted.name], [], []]));
     source.call_api(EAST_1, "DELETE", "?purge=true", &Value::Null).expect_status(204);
     cluster.run_admin(&format!("repo undelete {}", deleted.name));
     for (fork, node_name) in [(&nested, FAR_1), (&deleted, WEST_1)] {
@@ -172,6 +172,48 @@ fn erasure_names_the_forks_and_changes_none() {
         erase_secret(fork);
     }
     secret.assert_erased(&cluster);
+}
+
+#[test]
+fn erasure_names_restored_relatives_and_prints_commands_that_keep_live_repositories() {
+    let (cluster, directory) = (TestCluster::start_private(&["--set=group_count=8"]), create_directory());
+    let source = cluster.create_remote();
+    source.create_commit(EAST_1, &build_file_commit(MAIN, None, "secret"));
+    let [restored, deleted] = ["restored", "deleted"].map(|suffix| create_fork(&source, suffix, "HEAD"));
+    let origin_id = source.send_get(EAST_1, "").expect_json(200)["id"].take();
+    assert_contains(&cluster.run_admin(&format!("repo show {}", restored.name)), origin_id.as_str().unwrap());
+    let path = directory.path().display();
+    cluster.run_admin(&format!("repo export {path} {} {}", source.name, restored.name));
+    for remote in [&restored, &source] {
+        cluster.run_admin(&format!("repo purge {}", remote.name));
+    }
+    cluster.run_admin(&format!("repo restore {path}"));
+    let nested = create_fork(&restored, "nested", "HEAD");
+    assert_eq!(nested.send_get(FAR_1, "").expect_json(200)["origin_id"], origin_id);
+    cluster.run_admin(&format!("repo delete {}", deleted.name));
+    cluster.run_admin(&format!("repo create {}", deleted.name));
+
+    let erase_garbage =
+        |remote: &Remote| cluster.run_admin(&format!("repo gc {} --retention 0s", remote.name));
+    let family = [&source, &restored, &nested];
+    for remote in family {
+        let output = erase_garbage(remote);
+        let is_listed = |other: &Remote| output.lines().any(|line| line == other.name);
+        assert_eq!(family.map(is_listed), family.map(|other| other.name != remote.name), "output={output}");
+        assert!(!is_listed(&deleted), "output={output}");
+    }
+    let output = erase_garbage(&source);
+    let commands: Vec<_> = output.lines().filter_map(|line| line.strip_prefix("refquorum ")).collect();
+    assert_eq!(commands.len(), 1, "output={output}");
+    cluster.run_admin(commands[0]);
+    deleted.send_get(EAST_1, "").expect_status(200);
+    assert!(!erase_garbage(&source).contains(&deleted.name));
+
+    // The purge of a name removes a source together with its fork.
+    cluster.run_admin(&format!("repo delete {}", restored.name));
+    cluster.run_admin(&format!("repo rename {} {}", nested.name, restored.name));
+    let output = cluster.run_admin(&format!("repo purge {}", restored.name));
+    assert!(output.contains("These relatives") && !output.contains("These deleted"), "output={output}");
 }
 
 #[test]

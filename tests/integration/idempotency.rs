@@ -117,7 +117,7 @@ fn catalog_receipts_survive_a_seat_copy_and_the_loss_of_two_replicas() {
 }
 
 #[test]
-fn rejected_attempt_leaves_no_receipt_and_a_duplicate_is_not_stale() {
+fn duplicate_of_a_conditional_change_is_not_stale() {
     let cluster = TestCluster::get_shared();
     let remote = cluster.create_remote();
     let get_version = || remote.send_get(EAST_1, "").expect_json(200)["settings_version"].take();
@@ -130,10 +130,56 @@ fn rejected_attempt_leaves_no_receipt_and_a_duplicate_is_not_stale() {
     {
         send_keyed(&remote, EAST_1, key, "PATCH", "", &change).expect_status(expected);
     }
-    send_keyed(&remote, EAST_1, "key", "PUT", "", &json!({})).expect_status(409);
-    remote.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
-    send_keyed(&remote, EAST_1, "key", "PUT", "", &json!({})).expect_status(201);
-    remote.send_get(EAST_1, "").expect_status(200);
+}
+
+#[test]
+fn rejection_of_a_catalog_request_is_final_for_its_key() {
+    let cluster = TestCluster::get_shared();
+    let (source, existing) = (cluster.create_remote(), cluster.create_remote());
+    let [absent, fork] =
+        ["absent", "fork"].map(|suffix| cluster.open_remote(&format!("{}-{suffix}", source.name)));
+    let requests = [
+        (&absent, "PATCH", "", json!({"read_only": true}), 404, 404),
+        (&absent, "DELETE", "", json!({}), 404, 404),
+        (&absent, "DELETE", "?purge=true", json!({}), 404, 404),
+        (&absent, "POST", "/rename", json!({"name": fork.name}), 404, 404),
+        (&existing, "PUT", "", json!({}), 409, 409),
+        (&existing, "POST", "/undelete", json!({}), 409, 409),
+        (&source, "POST", "/rename", json!({"name": existing.name}), 409, 409),
+        (&fork, "PUT", "", json!({"source": {"repository": source.name}}), 404, 422),
+    ];
+    for (remote, method, suffix, body, expected, _) in &requests {
+        send_keyed(remote, EAST_1, "key", method, suffix, body).expect_status(*expected);
+    }
+    absent.call_api(EAST_1, "PUT", "", &json!({})).expect_status(201);
+    existing.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
+    source.create_commit(EAST_1, &build_file_commit(MAIN, None, "content"));
+    for (remote, method, suffix, body, _, expected) in &requests {
+        send_keyed(remote, WEST_1, "key", method, suffix, body).expect_status(*expected);
+    }
+    assert_eq!(absent.send_get(FAR_1, "").expect_json(200)["read_only"], false);
+    for remote in [&existing, &fork] {
+        remote.send_get(FAR_1, "").expect_status(404);
+    }
+    send_keyed(&existing, EAST_1, "other", "PUT", "", &json!({})).expect_status(201);
+}
+
+#[test]
+fn route_with_an_effect_obeys_the_header_or_rejects_it() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    let headers = [("Authorization", &*format!("Bearer {}", remote.token)), ("Idempotency-Key", "key")];
+    for (path, body) in [
+        ("/api/v1/tokens".into(), json!({"repository": remote.name})),
+        ("/api/v1/tokens/service".into(), json!({"owners": ["owner"], "operations": ["read"]})),
+        (format!("/api/v1/repos/{}/gc", remote.name), json!({})),
+        (format!("/{}.git/git-receive-pack", remote.name), json!({})),
+    ] {
+        let response =
+            cluster.send_request(EAST_1, "POST", &path, &headers, body.to_string().as_bytes()).unwrap();
+        assert_contains(&response.expect_status(422).text, "does not support the header Idempotency-Key");
+    }
+    send_keyed(&remote, EAST_1, "key", "POST", "/ref-lookups", &json!({"names": [MAIN]})).expect_status(200);
 }
 
 #[test]
@@ -191,6 +237,10 @@ fn duplicate_with_only_the_body_field_is_not_refused() {
         commit["idempotency_key"] = Value::Null;
         remote.call_api(WEST_1, "POST", "/commits", &commit).expect_status(503);
     }
+    // A body that the node cannot read or parse may have the field.
+    let headers = [("Authorization", &*format!("Bearer {}", remote.token))];
+    let path = format!("/api/v1/repos/{}/commits", remote.name);
+    cluster.send_request(WEST_1, "POST", &path, &headers, b"{").unwrap().expect_status(504);
 }
 
 #[test]
@@ -344,5 +394,62 @@ fn commands_repeat_a_write_whose_response_is_lost() {
                 .env("REFQUORUM_TOKEN", cluster.sign_admin_token()),
         );
         assert_eq!(lost_requests.try_iter().count(), 1, "line={line}");
+    }
+}
+
+/// A proxy that keeps its client's connection open lets libcurl send a push again, to any node.
+#[test]
+fn resent_push_neither_commits_again_nor_is_rejected() {
+    let (cluster, local) = (TestCluster::get_shared(), GitRepository::create_empty());
+    let remote = cluster.create_remote().issue_token(&["refs/heads/*"], 600);
+    let base = local.commit_file("file", "base");
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    let oid = local.commit_file("file", "change");
+    let (base, oid, pack) = (Some(&*base), Some(&*oid), local.create_pack(&["main"]));
+    for (name, old_oid, new_oid) in [(MAIN, base, oid), (BRANCH, None, oid)] {
+        let send_push =
+            |node_name| remote.send_raw_push(node_name, "agent=git/2", &[(name, old_oid, new_oid)], &pack);
+        // A new push is executed although it equals an earlier one, also through another node than its advertisement.
+        for (advertising_node, node_name) in [(EAST_1, EAST_1), (EAST_1, EAST_1), (FAR_1, WEST_1)] {
+            remote.read_push_advertisement(advertising_node);
+            assert_contains(&send_push(node_name), &format!("ok {name}"));
+            assert_contains(&send_push(node_name), "outcome unknown");
+            // The token's own reset has an advertisement too.
+            local.run_git(&[
+                "push",
+                &remote.get_url(EAST_1),
+                &format!("+{}:{name}", old_oid.unwrap_or_default()),
+            ]);
+            for node_name in [EAST_1, WEST_1, FAR_1] {
+                assert_contains(&send_push(node_name), "outcome unknown");
+                assert_eq!(remote.read_ref(node_name, name).as_deref(), old_oid);
+            }
+        }
+    }
+}
+
+#[test]
+fn git_repeats_a_push_after_a_reset_of_several_refs() {
+    let (cluster, local) = (TestCluster::get_shared(), GitRepository::create_empty());
+    let remote = cluster.create_remote();
+    let url = remote.get_url(EAST_1);
+    local.commit_file("file", "base");
+    let oid = local.commit_file("file", "change");
+    local.run_git(&["push", &url, "main~:refs/heads/main"]);
+    for _ in 0..3 {
+        local.run_git(&["push", &url, "main"]);
+        assert_eq!(remote.read_ref(WEST_1, MAIN).as_ref(), Some(&oid));
+        // The other ref gets a higher version, which the reset gives to both.
+        for revision in ["main", "main~", "main"] {
+            local.run_git(&["push", "--force", &url, &format!("{revision}:{BRANCH}")]);
+        }
+        local.run_git(&[
+            "push",
+            "--force",
+            "--atomic",
+            &url,
+            "main~:refs/heads/main",
+            &format!("main~:{BRANCH}"),
+        ]);
     }
 }

@@ -228,11 +228,14 @@ fn show_repository(client: &Client, output: Output, name: &RepositoryName) -> Re
     let format = object_format.as_str();
     let rules = WriteRules::deserialize(&value).unwrap_or_default().format_summary();
     let state = value["transfer_state"].as_str().map(|state| format!(", transfer_state {state}"));
+    let origin = value["origin_id"].as_str().filter(|origin_id| value["id"] != *origin_id);
+    let origin = origin.map(|origin_id| format!(", forked or restored from origin_id {origin_id}"));
     output.print_result(
         &value,
         format_args!(
-            "{name}: default branch {default_branch}, {format}{sizes}{rules}{}\n\n{table}",
-            state.unwrap_or_default()
+            "{name}: default branch {default_branch}, {format}{sizes}{rules}{}{}\n\n{table}",
+            state.unwrap_or_default(),
+            origin.unwrap_or_default()
         ),
     )
 }
@@ -259,20 +262,41 @@ struct Erasure {
     forks: ForkList,
 }
 
-/// The forks that may still hold erased objects.
+/// The repositories that may still hold erased objects.
 #[derive(Default, Deserialize)]
 #[serde(default)]
 struct ForkList {
     forks: Vec<String>,
     deleted_forks: Vec<String>,
+    relatives: Vec<String>,
+    deleted_relatives: Vec<String>,
 }
 
 impl ForkList {
     /// Prints the result of the erasure with the lists that are not empty.
     fn print_result(self, output: Output, mut value: Value, mut text: String) -> Result<()> {
-        let lists = [("forks", "forks", self.forks), ("deleted_forks", "deleted forks", self.deleted_forks)];
-        for (field, label, names) in lists.into_iter().filter(|(_, _, names)| !names.is_empty()) {
-            text += &format!("\n\nThese {label} may still hold the objects:\n{}", names.join("\n"));
+        let lists = [
+            ("forks", "forks", false, self.forks),
+            ("relatives", "relatives", false, self.relatives),
+            ("deleted_forks", "deleted forks", true, self.deleted_forks),
+            ("deleted_relatives", "deleted relatives", true, self.deleted_relatives),
+        ];
+        for (field, label, is_deleted, names) in lists.into_iter().filter(|(.., names)| !names.is_empty()) {
+            text += &format!("\n\nThese {label} may still hold the objects. ");
+            text += match is_deleted {
+                true => {
+                    "Each command purges all deleted repositories of its name, and keeps one that has the name now:"
+                }
+                false => {
+                    "Reset the refs that reach them, and run `refquorum repo gc --retention 0s` on each:"
+                }
+            };
+            let format_line = |name: &String| match is_deleted {
+                true if name.starts_with('-') => format!("\nrefquorum repo purge --deleted-only -- {name}"),
+                true => format!("\nrefquorum repo purge --deleted-only {name}"),
+                false => format!("\n{name}"),
+            };
+            text.extend(names.iter().map(format_line));
             value[field] = json!(names);
         }
         output.print_result(&value, text)

@@ -19,6 +19,8 @@ pub enum Error {
     DeletedRepositoryNotFound(RepositoryName),
     #[error("repository {0} already exists")]
     RepositoryExists(RepositoryName),
+    #[error("the settings_version of {0} differs from old_settings_version")]
+    StaleSettings(RepositoryName),
     /// This node cannot answer. The caller passes the nodes, best first, to `Cluster::forward_request`.
     #[error("no quorum: no current replica of the repository is reachable from this node")]
     Elsewhere(Vec<NodeId>),

@@ -71,9 +71,10 @@ pub use replica_host::intents::ProxiedWrite;
 pub use replica_host::read_scope::collect_reads;
 pub use repository::audit::UnclonableRef;
 pub use repository::{
-    CatalogRequest, ConfirmedRepository, ForkNames, ForkSource, HistoryCursor, HistoryPage,
-    MAX_BRANCH_TIP_COUNT, PurgeScope, ReceivedTip, RefChange, RefError, RefSnapshot, RefUpdate, RenamedPage,
-    ReplicaDescription, ReplicaState, Repositories, Repository, RepositoryPage, RepositorySettings, Writer,
+    CatalogRequest, ConfirmedRepository, ForkSource, HistoryCursor, HistoryPage, MAX_BRANCH_TIP_COUNT,
+    PurgeScope, ReceivedTip, RefChange, RefError, RefSnapshot, RefUpdate, RelativeNames, Relatives,
+    RenamedPage, ReplicaDescription, ReplicaState, Repositories, Repository, RepositoryPage,
+    RepositorySettings, Serial, Writer,
 };
 pub use tables::registers::catalog::MutableSettings;
 pub use tables::registers::protected_refs::ProtectedRefs;

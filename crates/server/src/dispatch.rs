@@ -128,6 +128,7 @@ async fn serve_route(
         (route.get_spec(), route.get_repository_name().map(parse_repository_name).transpose()?);
     name.as_ref().map_or_else(|| check_admin_route(&claims, route), |name| claims.check_repository(name))?;
     spec.parameters.check_query(head.uri.query())?;
+    route.check_idempotency_key(&head.headers)?;
     body.select_encoding(&head.headers)?;
     let is_read = route.is_read();
     let is_hot =

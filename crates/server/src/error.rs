@@ -115,6 +115,7 @@ impl Error {
                 (StatusCode::NOT_FOUND, "repository_not_found")
             }
             ClusterError::RepositoryExists(_) => (StatusCode::CONFLICT, "repository_exists"),
+            ClusterError::StaleSettings(_) => (StatusCode::CONFLICT, "stale_settings"),
             ClusterError::CursorExpired(_) => (StatusCode::GONE, "cursor_expired"),
             ClusterError::UpgradeRequired { .. } => (StatusCode::CONFLICT, "upgrade_required"),
             ClusterError::Elsewhere(_) | ClusterError::NoQuorum(_) => {

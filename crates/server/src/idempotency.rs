@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use http::header::RETRY_AFTER;
 use http::request::Parts;
-use http::{HeaderName, HeaderValue, StatusCode};
+use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use http_body_util::BodyExt;
 use refquorum_cluster::{CatalogRequest, Error as ClusterError, Repository, RequestDigest};
 use refquorum_config::SIGNATURE_HEADER;
@@ -36,7 +36,6 @@ pub(crate) fn check_key(field: &str, key: &[u8]) -> Result<()> {
 }
 
 impl Route<'_> {
-    /// The other routes ignore the header.
     pub fn accepts_idempotency_key(self) -> bool {
         use {AdminRoute::*, RepositoryRoute::*};
         matches!(
@@ -51,9 +50,19 @@ impl Route<'_> {
                 )
         )
     }
+
+    /// Rejects the header on a route that has an effect and would repeat it.
+    pub fn check_idempotency_key(self, headers: &HeaderMap) -> Result<()> {
+        let has_effect = self.is_write()
+            || matches!(self, Self::Admin(AdminRoute::IssueToken | AdminRoute::IssueServiceToken));
+        match has_effect && !self.accepts_idempotency_key() && headers.contains_key(IDEMPOTENCY_KEY_HEADER) {
+            true => Err(Error::from_invalid("this route does not support the header Idempotency-Key")),
+            false => Ok(()),
+        }
+    }
 }
 
-/// Returns whether the body of a commit or a merge has the field `idempotency_key`, or `None` if it cannot be read or parsed.
+/// Returns whether the body of a commit or a merge has the field `idempotency_key`, or `None` if that is unknown.
 async fn has_key_field(server: &Server, head: &Parts, body: &mut RequestBody) -> Option<bool> {
     #[derive(Deserialize)]
     struct KeyField {
@@ -71,7 +80,7 @@ async fn has_key_field(server: &Server, head: &Parts, body: &mut RequestBody) ->
     Some(parse_json_body::<KeyField>(server, content).await.ok()?.idempotency_key.is_some())
 }
 
-/// Reports the `refusal` of a request with a key as an unknown outcome. A refusal promises that the request never takes
+/// Reports the `refusal` of a request that may have a key as an unknown outcome. A refusal promises that the request never takes
 /// effect, but an earlier attempt may have committed, or may be waiting on another node. `refusal` may be a peer's.
 pub(crate) async fn convert_refusal(
     server: &Server,
@@ -80,12 +89,12 @@ pub(crate) async fn convert_refusal(
     body: &mut RequestBody,
     refusal: Response,
 ) -> Response {
-    let has_key = (route.accepts_idempotency_key() && head.headers.contains_key(IDEMPOTENCY_KEY_HEADER))
+    let may_have_key = (route.accepts_idempotency_key() && head.headers.contains_key(IDEMPOTENCY_KEY_HEADER))
         || (matches!(
             route,
             Route::Repository(_, RepositoryRoute::CreateCommit | RepositoryRoute::CreateMerge)
-        ) && has_key_field(server, head, body).await == Some(true));
-    if !has_key {
+        ) && has_key_field(server, head, body).await != Some(false));
+    if !may_have_key {
         return refusal;
     }
     let retry_delay = refusal.headers().get(RETRY_AFTER).cloned();
@@ -93,7 +102,7 @@ pub(crate) async fn convert_refusal(
     let json: serde_json::Value = serde_json::from_slice(&content).unwrap_or_default();
     let cause =
         json["error"]["message"].as_str().map_or_else(|| String::from_utf8_lossy(&content), Into::into);
-    let message = format!("{cause}; only another attempt with this idempotency key can have an effect");
+    let message = format!("{cause}; only another attempt with the same idempotency key can have an effect");
     let mut response =
         build_error_response(&Error::new(StatusCode::GATEWAY_TIMEOUT, "outcome_unknown", message), true);
     response.headers_mut().insert(ATTEMPT_HEADER, HeaderValue::from_static("refused"));
@@ -132,7 +141,12 @@ impl Call<'_> {
     }
 
     pub async fn build_catalog_request(&self) -> Result<CatalogRequest> {
-        Ok(CatalogRequest { credential: self.credential, digest: self.compute_digest().await? })
+        let digest = self.compute_digest().await?;
+        Ok(CatalogRequest {
+            credential: self.credential,
+            digest,
+            ignores_receipt_limit: self.claims.is_admin(),
+        })
     }
 
     /// Checks the signature, and runs `handler` at most once for it. A repetition gets the first response.

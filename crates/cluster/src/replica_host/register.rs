@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use refquorum_placement::ClusterMap;
 use refquorum_replication::{Command, ReadError, Rejection, Selector, UpdateOutcome, UpdateRequest, Value};
-use refquorum_types::{Epoch, GroupId, NodeId, RefName, RepositoryId};
+use refquorum_types::{Epoch, GroupId, NodeId, RefName, RepositoryId, RepositoryKey};
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
@@ -36,6 +36,9 @@ pub(crate) struct VersionedRegister {
     pub version: u64,
     /// The latest recovery that the answering node knew of after the read.
     pub recovery_epoch: Option<Epoch>,
+    /// The size of all registers of the repository, or 0 from a node of a release up to 0.7.0.
+    #[serde(with = "refquorum_types::added_field")]
+    pub registers_size: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -66,6 +69,7 @@ impl Rpc for CoordinatedRead {
             value: registers.get_value(name.as_str()).and_then(Value::get_data).cloned(),
             version: registers.get_version(name.as_str()),
             recovery_epoch: replicas.context.membership.get_recovery_epoch(),
+            registers_size: handle.get_registers_size() as u64,
         };
         Ok(result.map(get_data).map_err(|error| error.to_string()))
     }
@@ -134,9 +138,11 @@ impl Rpc for AuthorizedSwap {
                 })
                 .collect(),
             removes_descendants: swap.removes_descendants,
-            // The first batch of revocations replaces their list, but the limit would count both.
-            ignores_size_limit: swap.repository == RepositoryId::SYSTEM
-                && second_swap.as_ref().is_some_and(|seal| seal.name.as_str() == REVOCATION_REGISTER),
+            // The first batch of revocations replaces their list, but the limit would count both. The receipts of a
+            // name are limited before their requests take effect, because every later write depends on their publication.
+            ignores_size_limit: matches!(swap.repository.key, RepositoryKey::CatalogEntry(_))
+                || (swap.repository == RepositoryId::SYSTEM
+                    && second_swap.as_ref().is_some_and(|seal| seal.name.as_str() == REVOCATION_REGISTER)),
             actor,
             latest_transaction: Some(latest_transaction.clone()),
             authorization: token.map(|_| replicas.build_authorization(&handle, is_token_valid.clone())),

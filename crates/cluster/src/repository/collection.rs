@@ -7,7 +7,7 @@ use refquorum_types::ObjectId;
 
 use crate::collector::collection::CollectionMode;
 use crate::collector::erasure::{COLLECTION_POLL_INTERVAL, ReplicaErasure};
-use crate::{ConfirmedRepository, Error, ForkNames, Repository, Result};
+use crate::{ConfirmedRepository, Error, Relatives, Repository, Result};
 
 impl ConfirmedRepository {
     /// Removes this replica's unreachable objects, frees their space and returns their count. Values that a
@@ -26,11 +26,11 @@ impl ConfirmedRepository {
     }
 
     /// Like [`Self::collect_garbage`] on every replica, after which no node has the bytes of a removed object.
-    /// Returns the replicas in the order of their names, and the forks.
+    /// Returns the replicas in the order of their names, and the relatives.
     pub async fn erase_garbage(
         &self,
         retention: Option<Duration>,
-    ) -> Result<(Vec<ReplicaErasure>, ForkNames)> {
+    ) -> Result<(Vec<ReplicaErasure>, Relatives)> {
         let candidates = self.list_erasure_candidates().await?;
         self.truncate_history(retention, true).await?;
         let result = self.repositories.collector.erase_garbage(vec![self.get_id().clone()], retention).await;

@@ -206,22 +206,22 @@ mod tests {
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    async fn search_for_forks_needs_a_majority_of_only_the_group_of_the_source() {
-        for (group, expected) in [(0, true), (1, false)] {
+    async fn search_for_relatives_needs_a_majority_of_every_group() {
+        for (group_count, expected) in [(1, true), (2, false)] {
             let epochs = vec![("b", 100), ("c", 100), ("d", 100)];
             let create_network = |transport| SlowNetwork(transport, Mutex::new(epochs.clone()));
             let start_node = async |config| {
                 start_node_with_network(
-                    refquorum_config::NodeConfig { group_count: 2, ..config },
+                    refquorum_config::NodeConfig { group_count, ..config },
                     create_network,
                 )
                 .await
             };
             let nodes = TestNode::start_cluster_with(start_node).await;
             let key = RepositoryKey::Git { object_format: ObjectFormat::Sha1, serial: [1; 12] };
-            let sources = vec![RepositoryId { group: GroupId(group), key }];
+            let sources = vec![RepositoryId { group: GroupId(0), key }];
             let result = nodes[0].cluster.repositories.erase_interrupted_forks(sources).await;
-            assert_eq!(result.is_ok(), expected, "group={group}, result={result:?}");
+            assert_eq!(result.is_ok(), expected, "group_count={group_count}, result={result:?}");
         }
     }
 

@@ -28,7 +28,7 @@ use refquorum_types::{RepositoryId, RepositoryName};
 
 use self::catalog::NameCache;
 pub use self::catalog::forks::ForkSource;
-pub use self::catalog::forks::erasure::ForkNames;
+pub use self::catalog::forks::erasure::{RelativeNames, Relatives, Serial};
 pub use self::catalog::receipts::CatalogRequest;
 pub use self::catalog::renamed::RenamedPage;
 pub use self::catalog::{PurgeScope, RepositorySettings};
@@ -59,6 +59,7 @@ pub struct Repositories {
     pub(crate) collector: Arc<Collector>,
     names: NameCache,
     signed_receipt_lock: tokio::sync::Mutex<()>,
+    advertisement_times: update::resent_pushes::AdvertisementTimes,
     clone_tips: CloneTips,
     unshallowed_commits: UnshallowedCommits,
     large_update_bytes: tokio::sync::Semaphore,
@@ -101,6 +102,7 @@ impl Service for Repositories {
         router.add_rpc::<history::FindObjects>(self);
         router.add_rpc::<history::ListEntries>(self);
         router.add_rpc::<history::ReadDurably>(self);
+        router.add_rpc::<update::resent_pushes::FindAdvertisement>(self);
     }
 }
 
@@ -115,6 +117,7 @@ impl Repositories {
             large_update_bytes: tokio::sync::Semaphore::new(update::MAX_LARGE_SIZE_IN_FLIGHT),
             observed_locks: update::ObservedLocks::default(),
             signed_receipt_lock: tokio::sync::Mutex::default(),
+            advertisement_times: Default::default(),
             clone_tips: CloneTips::default(),
             unshallowed_commits: UnshallowedCommits::default(),
             has_contention: Arc::default(),

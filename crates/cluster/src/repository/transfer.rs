@@ -1,8 +1,10 @@
 //! What imports, exports and restores need to know about a repository besides its refs and objects.
 
-use refquorum_replication::Selector;
+use refquorum_replication::{Selector, Value};
 use refquorum_types::{ClusterVersion, TransferState};
 
+use super::catalog::forks::erasure::{Serial, find_origin};
+use crate::tables::registers::catalog::FORK_SOURCES_NAME;
 use crate::tables::registers::horizon::{HORIZON_NAME, Horizon};
 use crate::{RefSnapshot, Repositories, Repository, Result};
 
@@ -14,9 +16,17 @@ impl Repositories {
 }
 
 impl Repository {
-    /// Returns a snapshot of the root, and an opaque value that every erasure changes.
+    /// Returns the first repository from which this one descends through forks and restores. `snapshot` is from
+    /// [`Self::read_root_and_erasure_version`].
+    pub fn get_origin(&self, snapshot: &RefSnapshot) -> Serial {
+        find_origin(self.get_id(), snapshot.0.get_value(FORK_SOURCES_NAME.as_str()).and_then(Value::get_data))
+    }
+
+    /// Returns a snapshot of the root and the sources, and an opaque value that every erasure changes.
     pub async fn read_root_and_erasure_version(&self) -> Result<(RefSnapshot, String)> {
-        let snapshot = self.read_refs([Selector::Prefix(HORIZON_NAME.into())]).await?;
+        let snapshot = self
+            .read_refs([Selector::Prefix(HORIZON_NAME.into()), Selector::Name(FORK_SOURCES_NAME.clone())])
+            .await?;
         let erasure_count = Horizon::from_value(snapshot.0.get_value(HORIZON_NAME)).erasure_count;
         // A recovery can lower the count, so that a later erasure repeats an earlier one's.
         let recovery_epoch = self.repositories.context.membership.get_recovery_epoch();

@@ -1,7 +1,8 @@
-//! Resolves the source of a fork, and describes the forks that an erasure has found.
+//! Resolves the source of a fork, and describes the relatives that an erasure has found.
 
+use http::StatusCode;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use refquorum_cluster::{ForkNames, ForkSource, RepositorySettings};
+use refquorum_cluster::{ForkSource, Relatives, RepositorySettings};
 use refquorum_git::{CommitGraph, ObjectReader};
 use refquorum_types::{ClusterVersion, ObjectFormat, RefName, RepositoryName};
 use serde::{Deserialize, Serialize};
@@ -27,15 +28,21 @@ pub(super) struct SourceRequest {
 pub(super) struct ForkList {
     /// The direct and indirect forks. Each may still hold the erased objects.
     forks: Vec<String>,
-    /// The names under which such forks were deleted, and have not been purged.
+    /// The names under which such forks were deleted, and have not been purged. Purge them only with `deleted_only`,
+    /// because an unrelated repository may have the name now.
     deleted_forks: Vec<String>,
+    /// The other repositories with the same `origin_id`, such as the sources and their forks. Each may hold the objects too.
+    relatives: Vec<String>,
+    /// The names under which such repositories were deleted, and have not been purged.
+    deleted_relatives: Vec<String>,
 }
 
-impl From<ForkNames> for ForkList {
-    fn from(ForkNames { live, deleted }: ForkNames) -> Self {
-        let [forks, deleted_forks] =
-            [live, deleted].map(|names| names.iter().map(ToString::to_string).collect());
-        Self { forks, deleted_forks }
+impl From<Relatives> for ForkList {
+    fn from(Relatives { forks, others }: Relatives) -> Self {
+        let [forks, deleted_forks, relatives, deleted_relatives] =
+            [forks.live, forks.deleted, others.live, others.deleted]
+                .map(|names| names.iter().map(ToString::to_string).collect());
+        Self { forks, deleted_forks, relatives, deleted_relatives }
     }
 }
 
@@ -55,8 +62,9 @@ pub(super) async fn create_fork(
     let catalog_request = call.build_catalog_request().await?;
     let source = match resolve_source(call, &source_name, request.revision, object_format).await {
         // The source may have changed since an earlier attempt has created the fork.
-        Err(error) if error.is_rejection() => {
-            return cluster.repositories.find_created_repository(catalog_request, name).await?.ok_or(error);
+        Err(error) if error.is_rejection() && error.classify_error().0 != StatusCode::UNAUTHORIZED => {
+            let reason = error.to_string();
+            return cluster.repositories.reject_fork(catalog_request, name, &reason).await?.ok_or(error);
         }
         result => result?,
     };

@@ -7,7 +7,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use http::StatusCode;
 use refquorum_cluster::{
     Error as ClusterError, MutableSettings, ProtectedRefs, PurgeScope, ReplicaDescription, ReplicaErasure,
-    ReplicaState, Repository, RepositorySettings,
+    ReplicaState, Repository, RepositorySettings, Serial,
 };
 use refquorum_types::encoding::{decode_value, encode_value};
 use refquorum_types::{
@@ -42,6 +42,8 @@ struct CreateRepositoryRequest {
     transfer_state: Option<TransferState>,
     /// Creates a fork, whose default branch is this commit. Needs cluster version 7.
     source: Option<SourceRequest>,
+    /// The `origin_id` of the repository whose objects this one will get, as in a restore. Needs cluster version 8.
+    origin_id: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -95,6 +97,8 @@ impl SettingsDescription {
 struct RepositoryDescription {
     /// Stays the same after a rename or an undeletion. No other repository ever has it.
     id: String,
+    /// The `id` of the first repository from which this one descends through forks and restores, or else its own.
+    origin_id: String,
     #[serde(flatten)]
     settings: SettingsDescription,
     /// An opaque value that changes with the settings, the name or a deletion, and never repeats.
@@ -109,7 +113,19 @@ struct RepositoryDescription {
 
 fn format_repository_id(id: &RepositoryId) -> String {
     let RepositoryKey::Git { serial, .. } = &id.key else { unreachable!("a name leads to a Git repository") };
+    format_serial(serial)
+}
+
+fn format_serial(serial: &Serial) -> String {
     serial.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+fn parse_origin_id(text: &str) -> Result<Serial> {
+    let serial =
+        u128::from_str_radix(text, 16).ok().and_then(|number| number.to_be_bytes().last_chunk().copied());
+    serial
+        .filter(|serial| format_serial(serial) == text)
+        .ok_or_else(|| Error::from_invalid("origin_id: expected 24 lowercase hexadecimal digits"))
 }
 
 fn build_summary(name: &RepositoryName, default_branch: &RefName, format: ObjectFormat) -> RepositorySummary {
@@ -129,8 +145,8 @@ pub(crate) async fn create_repository(call: &Call<'_>, name: &str) -> Result<Res
     let name = parse_repository_name(name).map_err(Error::from_invalid)?;
     let request: CreateRepositoryRequest = call.parse_json().await?;
     if let Some(source) = request.source {
-        if request.transfer_state.is_some() {
-            return Err(Error::from_invalid("source and transfer_state exclude each other"));
+        if request.transfer_state.is_some() || request.origin_id.is_some() {
+            return Err(Error::from_invalid("source excludes transfer_state and origin_id"));
         }
         let default_branch = request.default_branch.as_deref().map(parse_branch_name).transpose()?;
         let settings =
@@ -151,6 +167,7 @@ pub(crate) async fn create_repository(call: &Call<'_>, name: &str) -> Result<Res
             &name,
             settings,
             request.transfer_state,
+            request.origin_id.as_deref().map(parse_origin_id).transpose()?,
         )
         .await?;
     Ok(build_json_response(StatusCode::CREATED, &summary))
@@ -167,6 +184,7 @@ pub(crate) async fn describe_repository(repository: &Repository) -> Result<Respo
         build_summary(repository.get_name(), repository.get_default_branch(), repository.get_object_format());
     let description = RepositoryDescription {
         id: format_repository_id(repository.get_id()),
+        origin_id: format_serial(&repository.get_origin(&snapshot)),
         settings: SettingsDescription::new(summary, settings),
         settings_version,
         erasure_version,
@@ -254,13 +272,9 @@ pub(crate) async fn update_repository(call: &Call<'_>, name: &str) -> Result<Res
     };
     let (repositories, old_version) =
         (&call.server.cluster.repositories, request.old_settings_version.as_deref());
-    let Some((fixed, mutable)) = repositories
+    let (fixed, mutable) = repositories
         .update_settings(call.build_catalog_request().await?, &name, old_version, edit_settings)
-        .await?
-    else {
-        let message = format_args!("the settings_version of {name} differs from old_settings_version");
-        return Err(Error::new(StatusCode::CONFLICT, "stale_settings", message));
-    };
+        .await?;
     let summary = build_summary(&name, &fixed.default_branch, fixed.object_format);
     Ok(build_json_response(StatusCode::OK, &SettingsDescription::new(summary, mutable)))
 }
@@ -270,7 +284,7 @@ pub(crate) async fn update_repository(call: &Call<'_>, name: &str) -> Result<Res
     ("purge" = Option<bool>, Query, description = "Permanently delete the repository and all that were \
         deleted under its name, and erase their objects from every node"),
     ("deleted_only" = Option<bool>, Query, description = "With `purge`: keep the repository that has the name now"),
-    ("Prefer" = Option<String>, Header, description = "With `purge`: `return=representation` lists the forks"),
+    ("Prefer" = Option<String>, Header, description = "With `purge`: `return=representation` lists the forks and the other relatives"),
 ), responses(
     (status = 200, description = "Purged, with `Prefer: return=representation`", body = ForkList),
     (status = 204, description = "Deleted"),

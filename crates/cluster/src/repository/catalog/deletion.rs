@@ -5,15 +5,16 @@
 //! Purges and expiry proceed from the bottom, so no retained repository lies below a permanently deleted one.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::sync::Arc;
 
 use refquorum_types::{RepositoryId, RepositoryName};
 
-use super::receipts::{CatalogRequest, CatalogResult};
+use super::receipts::{CatalogRequest, CatalogResult, ReceiptState};
 use super::resolution::ObservedRoot;
 use super::{MAX_ATTEMPT_COUNT, RepositorySettings, build_contention_error};
 use crate::tables::registers::catalog::{RepositoryState, Root, RootRecord};
-use crate::{Credential, Error, ForkNames, Repositories, Result};
+use crate::{Credential, Error, Relatives, Repositories, Result};
 
 /// The repositories of a name that a purge removes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,6 +22,25 @@ pub enum PurgeScope {
     All,
     /// Excludes the repository that has the name now.
     DeletedOnly,
+}
+
+/// What a purge has left to erase.
+enum PurgedRepositories {
+    /// Those that this attempt has purged, oldest first.
+    Listed(Vec<RepositoryId>),
+    /// The top of the stack that a duplicate has purged, and its predecessors.
+    Chain(RepositoryId),
+}
+
+impl From<CatalogResult> for PurgedRepositories {
+    fn from(result: CatalogResult) -> Self {
+        Self::Chain(result.repository)
+    }
+}
+
+/// Without `deleted_only`, the repetition would also purge a repository that has got the name since.
+fn build_erasure_error(name: &RepositoryName, cause: impl Display) -> Error {
+    Error::OutcomeUnknown(format!("{name} is purged, but {cause}; repeat the purge with deleted_only"))
 }
 
 impl Repositories {
@@ -32,10 +52,11 @@ impl Repositories {
     ) -> Result<()> {
         let request @ CatalogRequest { credential, .. } = request.into();
         self.start_receipt_sweep(request, name)?;
-        let operation = Box::pin(async {
+        let run_attempt = || async {
             for _ in 0..MAX_ATTEMPT_COUNT {
                 let resolution = self.resolve_valid_name(name).await?;
-                if let Some(result) = self.find_result(request, name).await? {
+                let request = CatalogRequest { ignores_receipt_limit: true, ..request };
+                if let Some(result) = self.admit_attempt(request, name).await? {
                     return Ok(result);
                 }
                 let record = RootRecord {
@@ -50,8 +71,8 @@ impl Repositories {
                 }
             }
             Err(build_contention_error(name))
-        });
-        self.run_operation(request, name, operation).await.map(drop)
+        };
+        self.run_operation(request, name, run_attempt).await.map(drop)
     }
 
     /// Restores the retained repository that was last deleted under `name`.
@@ -63,7 +84,7 @@ impl Repositories {
         let request @ CatalogRequest { credential, .. } = request.into();
         self.start_receipt_sweep(request, name)?;
         let build_absence_error = || Error::DeletedRepositoryNotFound(name.clone());
-        let operation = Box::pin(async {
+        let run_attempt = || async {
             for _ in 0..MAX_ATTEMPT_COUNT {
                 let resolution = self.read_checked_names(self.resolve_name(name)).await?;
                 let resolution = resolution.ok_or_else(build_absence_error)?;
@@ -79,7 +100,7 @@ impl Repositories {
                     }
                     continue;
                 };
-                if let Some(result) = self.find_result(request, name).await? {
+                if let Some(result) = self.admit_attempt(request, name).await? {
                     return Ok(result);
                 }
                 // An undeletion of the same repository needs no fence, because its entry is equivalent.
@@ -99,12 +120,12 @@ impl Repositories {
                 }
             }
             Err(build_contention_error(name))
-        });
-        self.run_operation(request, name, operation).await.map(|result| result.into_settings().0)
+        };
+        self.run_operation(request, name, run_attempt).await.map(|result| result.into_settings().0)
     }
 
     /// Permanently deletes the repositories of `name`, and erases their objects from every disk. If a node could
-    /// not erase them, the purge has taken effect but fails, and a repetition completes it. Returns their forks.
+    /// not erase them, the purge has taken effect but fails, and a repetition completes it. Returns their relatives.
     ///
     /// A client can observe that a repository is purged only when it is the top of the stack and the name is free.
     /// All below it were purged earlier, so the purge appears atomic, even if it stops halfway.
@@ -113,16 +134,46 @@ impl Repositories {
         request: impl Into<CatalogRequest>,
         name: &RepositoryName,
         scope: PurgeScope,
-    ) -> Result<ForkNames> {
+    ) -> Result<Relatives> {
         let request @ CatalogRequest { credential, .. } = request.into();
         self.start_receipt_sweep(request, name)?;
+        let run_attempt = || async {
+            let mut has_effect = false;
+            self.purge_stack(request, name, scope, &mut has_effect).await.map_err(|error| match has_effect {
+                true => {
+                    Error::OutcomeUnknown(format!("only some repositories of {name} are purged: {error}"))
+                }
+                false => error,
+            })
+        };
+        match self.run_operation(request, name, run_attempt).await? {
+            PurgedRepositories::Listed(purged) => self.erase_purged(credential, name, purged).await,
+            PurgedRepositories::Chain(top) => {
+                self.complete_purge(credential, name, top).await.map_err(|error| match error {
+                    Error::OutcomeUnknown(_) => error,
+                    error => build_erasure_error(name, format_args!("not erased: {error}")),
+                })
+            }
+        }
+    }
+
+    /// Writes the roots of a purge, and sets `has_effect` after the first.
+    async fn purge_stack(
+        self: &Arc<Self>,
+        request: CatalogRequest,
+        name: &RepositoryName,
+        scope: PurgeScope,
+        has_effect: &mut bool,
+    ) -> Result<PurgedRepositories> {
+        let credential = request.credential;
         'attempts: for _ in 0..MAX_ATTEMPT_COUNT {
             let Some(stack) = self.read_checked_names(self.read_stack(name, scope)).await? else { continue };
-            let records: Vec<_> = stack.iter().map(|(_, record)| record).collect();
-            if let Some(result) = self.find_result_among(request.build_receipt(name), &records).await? {
-                return self.complete_purge(credential, name, result.repository).await;
-            }
             if stack.is_empty() {
+                if let Some(receipt) = request.build_receipt(name)
+                    && let ReceiptState::Committed(result) = self.read_receipt_of_name(&receipt).await?
+                {
+                    return Ok(result.into());
+                }
                 let live = self.resolve_name(name).await?.filter(|resolution| resolution.is_valid());
                 let purged_ids = self.read_purged_ids(name).await?;
                 self.collector
@@ -130,29 +181,30 @@ impl Repositories {
                     .await?;
                 return Err(Error::RepositoryNotFound(name.clone()));
             }
+            let records: Vec<_> = stack.iter().map(|(_, record)| record).collect();
+            if let Some(result) = self.admit_attempt_among(request, name, &records).await? {
+                return Ok(result.into());
+            }
             let mut purged = Vec::new();
             for (index, (root, record)) in stack.into_iter().enumerate().rev() {
-                let result = if request.digest.is_some() {
+                let is_purged = if request.digest.is_some() {
                     // Rewriting even a purged root fails a duplicate for which that root is the top of the stack.
                     let receipt = request.build_receipt(name).filter(|_| index == 0);
                     let record = RootRecord { state: RepositoryState::Purged, receipt, ..record.clone() };
-                    self.swap_record(credential, &root, record).await
+                    self.swap_record(credential, &root, record).await?
                 } else {
-                    self.purge_repository(credential, root, &record, scope).await
+                    self.purge_repository(credential, root, &record, scope).await?
                 };
-                match result {
-                    Ok(false) if request.digest.is_some() => continue 'attempts,
-                    Ok(is_purged) => purged.extend(is_purged.then_some(record.entry.repository)),
-                    Err(error) if purged.is_empty() => return Err(error),
-                    Err(error) => {
-                        let message = format!("only some repositories of {name} are purged: {error}");
-                        return Err(Error::OutcomeUnknown(message));
-                    }
+                if is_purged {
+                    *has_effect = true;
+                    purged.push(record.entry.repository);
+                } else if request.digest.is_some() {
+                    continue 'attempts;
                 }
             }
             if !purged.is_empty() {
                 self.names.0.remove(name);
-                return self.erase_purged(credential, name, purged).await;
+                return Ok(PurgedRepositories::Listed(purged));
             }
         }
         Err(build_contention_error(name))
@@ -164,7 +216,7 @@ impl Repositories {
         credential: Credential,
         name: &RepositoryName,
         top: RepositoryId,
-    ) -> Result<ForkNames> {
+    ) -> Result<Relatives> {
         let chain = self.read_deleted_chain(name, Some(top.clone())).await?.into_iter();
         let purged = chain.filter(|(root, _)| root.value.is_permanently_deleted());
         let purged: Vec<_> = purged.map(|(root, _)| root.repository).rev().collect();
@@ -241,21 +293,16 @@ impl Repositories {
         credential: Credential,
         name: &RepositoryName,
         purged: Vec<RepositoryId>,
-    ) -> Result<ForkNames> {
+    ) -> Result<Relatives> {
         for repository in &purged {
-            self.count_erasure(credential, repository).await.map_err(|error| {
-                Error::OutcomeUnknown(format!("{name} is purged, but not erased: {error}; repeat the purge"))
-            })?;
+            self.count_erasure(credential, repository)
+                .await
+                .map_err(|error| build_erasure_error(name, format_args!("not erased: {error}")))?;
         }
-        self.collector.erase_garbage(purged.clone(), None).await.map_err(|failures| {
-            Error::OutcomeUnknown(format!(
-                "{name} is purged, but {failures}; repeat the purge, with deleted_only if the name is in use again"
-            ))
-        })?;
+        let erasure = self.collector.erase_garbage(purged.clone(), None).await;
+        erasure.map_err(|failures| build_erasure_error(name, failures))?;
         let forks = self.erase_interrupted_forks(purged.clone()).await.map_err(|error| {
-            Error::OutcomeUnknown(format!(
-                "{name} is purged, but the check of its forks failed: {error}; repeat the purge, with deleted_only if the name is in use again"
-            ))
+            build_erasure_error(name, format_args!("the check of its forks failed: {error}"))
         })?;
         let remove_records = async {
             self.record_purged_ids(credential, name, &purged).await?;

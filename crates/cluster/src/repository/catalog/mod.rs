@@ -13,6 +13,7 @@ pub(crate) mod name_repair;
 pub(crate) mod nameless;
 mod purged_ids;
 pub(super) mod receipts;
+mod rejections;
 pub(crate) mod renamed;
 mod resolution;
 
@@ -26,6 +27,7 @@ use refquorum_types::{
 };
 
 pub use self::deletion::PurgeScope;
+use self::forks::erasure::Serial;
 use self::receipts::{CatalogRequest, CatalogResult};
 pub(super) use self::resolution::NameObservation;
 use super::Repositories;
@@ -208,16 +210,21 @@ impl Repositories {
         name: &RepositoryName,
         settings: RepositorySettings,
     ) -> Result<()> {
-        self.create_repository_in_state(request, name, settings, None).await
+        self.create_repository_in_state(request, name, settings, None, None).await
     }
 
+    /// The erasures in the repositories that have `origin` name the new one, and its erasures name those.
     pub async fn create_repository_in_state(
         self: &Arc<Self>,
         request: impl Into<CatalogRequest>,
         name: &RepositoryName,
         settings: RepositorySettings,
         initial_transfer_state: Option<TransferState>,
+        origin: Option<Serial>,
     ) -> Result<()> {
+        if origin.is_some() {
+            self.context.require_version(refquorum_types::ClusterVersion::V8, "origin_id")?;
+        }
         self.check_transfer_state(initial_transfer_state)?;
         let request @ CatalogRequest { credential, .. } = request.into();
         self.start_receipt_sweep(request, name)?;
@@ -240,29 +247,37 @@ impl Repositories {
             former_names: None,
             is_fork: false,
         };
-        let mut record = RootRecord {
+        if let Some(origin) = origin {
+            self.record_fork_sources(credential, &entry.repository, origin.into()).await?;
+        }
+        let record = RootRecord {
             entry,
             state: RepositoryState::Live,
             settings: MutableSettings::default(),
             receipt: request.build_receipt(name),
         };
-        let (recovery_epoch, mut expected) = (self.context.membership.get_recovery_epoch(), None);
-        let operation = Box::pin(async {
+        let recovery_epoch = self.context.membership.get_recovery_epoch();
+        let run_attempt = || async {
+            let (mut record, mut expected) = (record.clone(), None);
+            let result = CatalogResult::from_record(&record);
+            let build_receipt_swap =
+                |receipt| self.build_receipt_swap(&receipt, None, Some(result.encode_register()));
+            let receipt_swap = request.build_receipt(name).map(build_receipt_swap).transpose()?;
             for _ in 0..MAX_ATTEMPT_COUNT {
                 let swap = self.build_entry_swap(name, expected, Some(&record.entry))?;
-                if self.replicas.swap_registers(credential, swap, self.build_receipt_swap(&record)?).await? {
-                    self.names.0.insert(name.clone(), (recovery_epoch, Arc::new(record.entry.clone())));
-                    return Ok(CatalogResult::from_record(&record));
-                }
-                if let Some(result) = self.find_result(request, name).await? {
+                if self.replicas.swap_registers(credential, swap, receipt_swap.clone()).await? {
+                    self.names.0.insert(name.clone(), (recovery_epoch, Arc::new(record.entry)));
                     return Ok(result);
                 }
                 let free_name = self.prepare_entry_replacement(credential, name).await?;
+                if let Some(result) = self.admit_attempt(request, name).await? {
+                    return Ok(result);
+                }
                 (expected, record.entry.predecessor) = (free_name.entry_bytes, free_name.last_deleted);
             }
             Err(build_contention_error(name))
-        });
-        self.run_operation(request, name, operation).await.map(drop)
+        };
+        self.run_operation(request, name, run_attempt).await.map(drop)
     }
 
     /// Renames atomically: the write of the root invalidates the old entry and validates the new one.
@@ -274,7 +289,7 @@ impl Repositories {
     ) -> Result<()> {
         let request @ CatalogRequest { credential, .. } = request.into();
         self.start_receipt_sweep(request, name)?;
-        let operation = Box::pin(async {
+        let run_attempt = || async {
             for _ in 0..MAX_ATTEMPT_COUNT {
                 let source = self.resolve_valid_name(name).await?.entry;
                 let free_name = self.prepare_entry_replacement(credential, new_name).await;
@@ -288,7 +303,7 @@ impl Repositories {
                 let free_name = free_name?;
                 // The root is read before the new entry is written, so whoever finds that entry can fail this rename.
                 let resolution = self.resolve_valid_name(name).await?;
-                if let Some(result) = self.find_result(request, name).await? {
+                if let Some(result) = self.admit_attempt(request, name).await? {
                     return Ok(result);
                 }
                 // After the rename, only the old entry has the predecessor.
@@ -314,7 +329,17 @@ impl Repositories {
                 let record =
                     RootRecord { entry, receipt: request.build_receipt(name), ..resolution.build_record() };
                 let result = CatalogResult::from_record(&record);
-                if self.assign_name(credential, free_name.entry_bytes, &resolution.root, record).await? {
+                let had_entry = free_name.entry_bytes.is_some();
+                let swap = self.swap_entry(credential, new_name, free_name.entry_bytes, Some(&record.entry));
+                if !swap.await.map_err(refuse_if_unknown)? {
+                    continue;
+                }
+                // An absent entry is a value that repeats, so another repository may have had `new_name` since the read.
+                // Concurrent renames find an entry, and would keep failing each other during this read.
+                if !had_entry && let Some(result) = self.admit_attempt_among(request, name, &[]).await? {
+                    return Ok(result);
+                }
+                if self.swap_record(credential, &resolution.root, record).await? {
                     self.names.0.remove(name);
                     if let Err(error) =
                         self.move_receipt(&result.repository, request.build_receipt(name)).await
@@ -331,49 +356,51 @@ impl Repositories {
                 }
             }
             Err(build_contention_error(name))
-        });
-        self.run_operation(request, name, operation).await.map(drop)
+        };
+        self.run_operation(request, name, run_attempt).await.map(drop)
     }
 
-    /// Applies `edit_settings` atomically, and returns all settings as they then are. Returns `None` without a change
-    /// if the repository has another version than `expected_version`.
+    /// Applies `edit_settings` atomically, and returns all settings as they then are. Fails with
+    /// [`Error::StaleSettings`] if the repository has another version than `expected_version`.
     pub async fn update_settings(
         self: &Arc<Self>,
         request: impl Into<CatalogRequest>,
         name: &RepositoryName,
         expected_version: Option<&str>,
         edit_settings: impl Fn(&mut MutableSettings),
-    ) -> Result<Option<(RepositorySettings, MutableSettings)>> {
+    ) -> Result<(RepositorySettings, MutableSettings)> {
         let request @ CatalogRequest { credential, .. } = request.into();
         self.start_receipt_sweep(request, name)?;
-        for _ in 0..MAX_ATTEMPT_COUNT {
-            let resolution = self.resolve_valid_name(name).await;
-            if let Some(result) = self.find_result(request, name).await? {
-                return Ok(Some(result.into_settings()));
+        let run_attempt = || async {
+            for _ in 0..MAX_ATTEMPT_COUNT {
+                let resolution = self.resolve_valid_name(name).await?;
+                let version = format_settings_version(&resolution.root.repository, &resolution.root.value);
+                if expected_version.is_some_and(|expected| expected != version) {
+                    return Err(Error::StaleSettings(name.clone()));
+                }
+                if let Some(result) = self.admit_attempt(request, name).await? {
+                    return Ok(result);
+                }
+                let (root, mut record) = (&resolution.root, resolution.build_record());
+                record.receipt = request.build_receipt(name);
+                edit_settings(&mut record.settings);
+                self.check_transfer_state(record.settings.transfer_state)?;
+                let result = CatalogResult::from_record(&record);
+                let is_applied = if record.settings != root.value.get_settings(&resolution.entry) {
+                    self.swap_record(credential, root, record).await?
+                } else if record.receipt.is_some() {
+                    // A duplicate must not undo a later change. The version of the settings stays.
+                    let new = Root::Recorded { record: Box::new(record), nonce: root.value.get_nonce() };
+                    self.swap_root(credential, root, new).await?
+                } else {
+                    true
+                };
+                if is_applied {
+                    return Ok(result);
+                }
             }
-            let resolution = resolution?;
-            let version = format_settings_version(&resolution.root.repository, &resolution.root.value);
-            if expected_version.is_some_and(|expected| expected != version) {
-                return Ok(None);
-            }
-            let (root, mut record) = (&resolution.root, resolution.build_record());
-            record.receipt = request.build_receipt(name);
-            edit_settings(&mut record.settings);
-            self.check_transfer_state(record.settings.transfer_state)?;
-            let settings = CatalogResult::from_record(&record).into_settings();
-            let is_applied = if record.settings != root.value.get_settings(&resolution.entry) {
-                self.swap_record(credential, root, record).await?
-            } else if record.receipt.is_some() {
-                // A duplicate must not undo a later change. The version of the settings stays.
-                let new = Root::Recorded { record: Box::new(record), nonce: root.value.get_nonce() };
-                self.swap_root(credential, root, new).await?
-            } else {
-                true
-            };
-            if is_applied {
-                return Ok(Some(settings));
-            }
-        }
-        Err(build_contention_error(name))
+            Err(build_contention_error(name))
+        };
+        self.run_operation(request, name, run_attempt).await.map(CatalogResult::into_settings)
     }
 }

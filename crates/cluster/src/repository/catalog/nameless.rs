@@ -4,7 +4,7 @@
 //! committed before any ref and replaced only after a write of the root. So if no replica of a majority has it, and the
 //! root has no record afterwards, no name leads to the repository.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -99,22 +99,29 @@ impl Rpc for FindCreationNames {
 }
 
 impl Repositories {
+    /// Returns the names of those of `repositories` whose catalog entries are still those of their creation.
+    pub(super) async fn find_creation_names(
+        self: &Arc<Self>,
+        repositories: BTreeSet<RepositoryId>,
+    ) -> Result<BTreeMap<RepositoryId, RepositoryName>> {
+        let mut names = BTreeMap::new();
+        for group in repositories.iter().map(|repository| repository.group).collect::<BTreeSet<_>>() {
+            let request = FindCreationNames { group, repositories: repositories.clone() };
+            let responses = self.query_groups(request, Some(&[group].into())).await?;
+            for name in responses.into_iter().flatten().collect::<BTreeSet<_>>() {
+                let entry = self.read_entry(&name).await?.filter(|entry| Root::ABSENT.validates_entry(entry));
+                names.extend(entry.map(|entry| (entry.repository, name)));
+            }
+        }
+        Ok(names)
+    }
+
     /// Continues after the failure of a repository, and returns the first error.
     pub(super) async fn repair_nameless_repositories(self: &Arc<Self>, group: GroupId) -> Result<()> {
         let storage = self.context.storage.clone();
         let mut repositories = self.context.run_blocking(move || list_candidates(&storage, group)).await?;
-        if repositories.is_empty() {
-            return Ok(());
-        }
-        let responses =
-            self.query_all_groups(FindCreationNames { group, repositories: repositories.clone() });
-        for name in responses.await?.into_iter().flatten().collect::<BTreeSet<_>>() {
-            if let Some(entry) =
-                self.read_entry(&name).await?.filter(|entry| Root::ABSENT.validates_entry(entry))
-            {
-                repositories.remove(&entry.repository);
-            }
-        }
+        let names = self.find_creation_names(repositories.clone()).await?;
+        repositories.retain(|repository| !names.contains_key(repository));
         let mut result = Ok(());
         for repository in repositories {
             result = result.and(self.assign_substitute_name(&repository).await);

@@ -5,7 +5,7 @@ use refquorum_types::encoding::{decode_for_update, decode_value, encode_value};
 use refquorum_types::{RepositoryId, RepositoryKey, RepositoryName};
 
 use super::{MAX_ATTEMPT_COUNT, build_contention_error, refuse_if_unknown};
-use crate::replica_host::register::{ReadRegister, SwapRegister};
+use crate::replica_host::register::{ReadRegister, SwapRegister, VersionedRegister};
 use crate::tables::registers::catalog::{
     CatalogEntry, ENTRY_NAME, ROOT_NAME, RepositoryState, Root, RootRecord,
 };
@@ -80,18 +80,18 @@ impl Repositories {
         })
     }
 
-    /// Returns the value and its version. Fails if they are from a recovery that this node has yet to learn of.
-    pub(super) async fn read_catalog_register(&self, request: ReadRegister) -> Result<(Option<Bytes>, u64)> {
+    /// Fails if the value is from a recovery that this node has yet to learn of.
+    pub(super) async fn read_catalog_register(&self, request: ReadRegister) -> Result<VersionedRegister> {
         let register = self.replicas.read_versioned_register(request).await?;
         if register.recovery_epoch > self.context.membership.get_recovery_epoch() {
             return Err(Error::NoQuorum("the cluster map of this node lacks the latest recovery".into()));
         }
-        Ok((register.value, register.version))
+        Ok(register)
     }
 
     pub(super) async fn read_root(&self, repository: &RepositoryId) -> Result<ObservedRoot> {
         let request = ReadRegister { repository: repository.clone(), name: ROOT_NAME.clone() };
-        let (bytes, _) = self.read_catalog_register(request).await?;
+        let bytes = self.read_catalog_register(request).await?.value;
         let value = bytes.as_ref().map_or(Ok(Root::ABSENT), |bytes| decode_for_update(bytes))?;
         Ok(ObservedRoot { repository: repository.clone(), value, bytes })
     }
@@ -99,7 +99,7 @@ impl Repositories {
     /// Reads only the entry, which may be invalid.
     pub(super) async fn read_entry(&self, name: &RepositoryName) -> Result<Option<CatalogEntry>> {
         let request = ReadRegister { repository: self.get_catalog_id(name)?, name: ENTRY_NAME.clone() };
-        Ok(self.read_catalog_register(request).await?.0.map(|bytes| decode_value(&bytes)).transpose()?)
+        Ok(self.read_catalog_register(request).await?.value.map(|bytes| decode_value(&bytes)).transpose()?)
     }
 
     pub(super) async fn resolve_name(&self, name: &RepositoryName) -> Result<Option<Resolution>> {
@@ -109,7 +109,8 @@ impl Repositories {
     /// Also returns the version of the entry's register.
     async fn resolve_versioned_name(&self, name: &RepositoryName) -> Result<(Option<Resolution>, u64)> {
         let request = ReadRegister { repository: self.get_catalog_id(name)?, name: ENTRY_NAME.clone() };
-        let (entry_bytes, version) = self.read_catalog_register(request).await?;
+        let VersionedRegister { value: entry_bytes, version, .. } =
+            self.read_catalog_register(request).await?;
         let Some(entry_bytes) = entry_bytes else { return Ok((None, version)) };
         let mut entry: CatalogEntry = decode_for_update(&entry_bytes)?;
         let (root, mut has_outdated_predecessor) = (self.read_root(&entry.repository).await?, false);

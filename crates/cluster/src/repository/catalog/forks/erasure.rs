@@ -1,4 +1,7 @@
-//! Lets an erasure find the forks that may hold its objects.
+//! Lets an erasure find the relatives of a repository, which may hold its objects.
+//!
+//! The register of a repository's sources starts with its origin: the first repository from which it descends through
+//! forks and restores. A repository without that register is its own origin. Relatives have the same origin.
 //!
 //! No replica stores an object of a fork before the register of its sources is committed, and the commit is pinned in
 //! the source meanwhile. An erasure waits for the pins of what it removes, so afterwards a majority shows that register.
@@ -8,10 +11,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures_util::future::try_join;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use refquorum_replication::Value;
 use refquorum_storage::Storage;
-use refquorum_types::{ClusterVersion, GroupId, NodeId, RepositoryId, RepositoryKey, RepositoryName};
+use refquorum_types::{ClusterVersion, Epoch, GroupId, NodeId, RepositoryId, RepositoryKey, RepositoryName};
 use serde::{Deserialize, Serialize};
 
 use crate::replica_host::register::{ReadRegister, SwapRegister};
@@ -25,14 +30,22 @@ use crate::{Credential, Error, Repositories, Repository, Result};
 
 const MAX_FORK_DEPTH: usize = 1000;
 
-type Serial = [u8; 12];
+pub type Serial = [u8; 12];
 
-/// The forks, also the indirect ones, that may hold objects which an erasure has removed from their source.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct ForkNames {
+pub struct RelativeNames {
     pub live: BTreeSet<RepositoryName>,
-    /// The names under which forks were deleted and are not purged yet.
+    /// The names under which repositories were deleted and are not purged yet.
     pub deleted: BTreeSet<RepositoryName>,
+}
+
+/// The repositories that may hold objects which an erasure has removed from another one.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Relatives {
+    /// Its direct and indirect forks.
+    pub forks: RelativeNames,
+    /// The others with its origin, such as its sources and their forks.
+    pub others: RelativeNames,
 }
 
 fn find_serial(repository: &RepositoryId) -> Option<Serial> {
@@ -59,6 +72,10 @@ fn has_source(storage: &Storage, repository: &RepositoryId, serials: &BTreeSet<S
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct FindForks {
     sources: Vec<RepositoryId>,
+    /// Searches all groups, and also returns the repositories with the serials of `sources`. A restored repository
+    /// can be in any group. Needs cluster version 8.
+    #[serde(with = "refquorum_types::added_field")]
+    searches_all_groups: bool,
 }
 
 impl Rpc for FindForks {
@@ -69,13 +86,18 @@ impl Rpc for FindForks {
 
     async fn execute(self, repositories: &Arc<Repositories>, _caller: NodeId) -> RpcResult<Self::Response> {
         let storage = repositories.context.storage.clone();
-        let groups: BTreeSet<GroupId> = self.sources.iter().map(|source| source.group).collect();
+        let source_groups: BTreeSet<GroupId> = self.sources.iter().map(|source| source.group).collect();
         let serials: BTreeSet<_> = self.sources.iter().filter_map(find_serial).collect();
-        let find_forks = move |_: &[_]| {
+        let find_forks = move |groups: &[(GroupId, Epoch)]| {
             let mut forks = Vec::new();
-            for group in &groups {
+            for (group, _) in
+                groups.iter().filter(|(group, _)| self.searches_all_groups || source_groups.contains(group))
+            {
                 for repository in storage.list_repositories(*group, None, usize::MAX)? {
-                    if find_serial(&repository).is_some() && has_source(&storage, &repository, &serials)? {
+                    let Some(serial) = find_serial(&repository) else { continue };
+                    if (self.searches_all_groups && serials.contains(&serial))
+                        || has_source(&storage, &repository, &serials)?
+                    {
                         forks.push(repository);
                     }
                 }
@@ -86,14 +108,22 @@ impl Rpc for FindForks {
     }
 }
 
+/// Returns the origin of `repository`, given the value of the register of its sources.
+pub(crate) fn find_origin(repository: &RepositoryId, sources: Option<&Bytes>) -> Serial {
+    let origin = sources.and_then(|sources| sources.first_chunk().copied());
+    origin.or(find_serial(repository)).expect("only a Git repository has an origin")
+}
+
 impl Repositories {
+    async fn read_fork_sources(&self, repository: &RepositoryId) -> Result<Option<Bytes>> {
+        let read = ReadRegister { repository: repository.clone(), name: FORK_SOURCES_NAME.clone() };
+        self.replicas.read_register(read).await
+    }
+
     /// Returns the value of the register for a fork of `source`.
     pub(super) async fn list_fork_sources(&self, source: &Repository) -> Result<Vec<u8>> {
-        let mut serials = Vec::new();
-        if source.entry.is_fork {
-            let read = ReadRegister { repository: source.get_id().clone(), name: FORK_SOURCES_NAME.clone() };
-            serials.extend(self.replicas.read_register(read).await?.into_iter().flatten());
-        }
+        let mut serials =
+            Vec::from_iter(self.read_fork_sources(source.get_id()).await?.into_iter().flatten());
         if serials.len() >= MAX_FORK_DEPTH * size_of::<Serial>() {
             return Err(Error::InvalidRequest(format!(
                 "source.repository={} ends a chain of max_fork_depth={MAX_FORK_DEPTH} forks",
@@ -104,7 +134,7 @@ impl Repositories {
         Ok(serials)
     }
 
-    pub(super) async fn record_fork_sources(
+    pub(crate) async fn record_fork_sources(
         &self,
         credential: Credential,
         fork: &RepositoryId,
@@ -121,45 +151,74 @@ impl Repositories {
         self.replicas.swap_register(credential, swap).await.map(drop).map_err(refuse_if_unknown)
     }
 
-    /// Follows an erasure of `sources`. Erases the objects of their interrupted forks, and returns the other forks.
+    /// Follows an erasure of `erased`. Erases the objects of the interrupted forks among their relatives, and returns the
+    /// other relatives.
     pub(crate) async fn erase_interrupted_forks(
         self: &Arc<Self>,
-        sources: Vec<RepositoryId>,
-    ) -> Result<ForkNames> {
+        erased: Vec<RepositoryId>,
+    ) -> Result<Relatives> {
         if !self.context.has_version(ClusterVersion::V7) {
-            return Ok(ForkNames::default());
+            return Ok(Relatives::default());
         }
-        let groups = sources.iter().map(|source| source.group).collect();
-        let responses = self.query_groups(FindForks { sources }, Some(&groups)).await?;
-        let forks: BTreeSet<_> = responses.into_iter().flatten().collect();
-        let mut names = ForkNames::default();
-        let nameless_forks = self.collect_fork_names(forks, &mut names).await?;
+        let (mut repositories, mut relatives) = (self.find_relatives(&erased).await?, Relatives::default());
+        repositories.retain(|repository| !erased.contains(repository));
+        let serials = erased.iter().filter_map(find_serial).collect();
+        let nameless_forks = self.collect_relative_names(repositories, &serials, &mut relatives).await?;
         if !nameless_forks.is_empty() {
             // This waits for the forks in progress, and keeps the objects of those that commit.
             let erasure = self.collector.erase_garbage(nameless_forks.clone(), None).await;
             erasure.map_err(|failures| Error::OutcomeUnknown(failures.to_string()))?;
-            self.collect_fork_names(nameless_forks, &mut names).await?;
+            self.collect_relative_names(nameless_forks, &serials, &mut relatives).await?;
         }
-        Ok(names)
+        Ok(relatives)
     }
 
-    /// Adds the names of `forks` to `names`, and returns the forks that have never had one.
-    async fn collect_fork_names(
-        &self,
-        forks: impl IntoIterator<Item = RepositoryId>,
-        names: &mut ForkNames,
+    /// Returns the repositories that have the origin of one of `erased`.
+    async fn find_relatives(self: &Arc<Self>, erased: &[RepositoryId]) -> Result<BTreeSet<RepositoryId>> {
+        let mut origins = BTreeSet::new();
+        for repository in erased {
+            let serial = find_origin(repository, self.read_fork_sources(repository).await?.as_ref());
+            let key = RepositoryKey::Git { object_format: repository.get_object_format(), serial };
+            origins.insert(RepositoryId { group: repository.group, key });
+        }
+        let searches_all_groups = self.context.has_version(ClusterVersion::V8);
+        let groups = (!searches_all_groups).then(|| origins.iter().map(|origin| origin.group).collect());
+        let request = FindForks { sources: origins.iter().cloned().collect(), searches_all_groups };
+        let relatives = self.query_groups(request, groups.as_ref()).await?.into_iter().flatten();
+        Ok(relatives.chain(origins.into_iter().filter(|_| !searches_all_groups)).collect())
+    }
+
+    /// Adds the names of `repositories` to `relatives`, and returns those that have never had one. `serials` are those of
+    /// the erased repositories.
+    async fn collect_relative_names(
+        self: &Arc<Self>,
+        repositories: impl IntoIterator<Item = RepositoryId>,
+        serials: &BTreeSet<Serial>,
+        relatives: &mut Relatives,
     ) -> Result<Vec<RepositoryId>> {
-        let read_root = |fork| async move { self.read_root(&fork).await };
-        let (mut roots, mut nameless_forks) =
-            (stream::iter(forks).map(read_root).buffered(CONCURRENT_CHECK_COUNT), Vec::new());
-        while let Some(root) = roots.try_next().await? {
+        let read_registers =
+            |id| async move { try_join(self.read_root(&id), self.read_fork_sources(&id)).await };
+        let roots = stream::iter(repositories).map(read_registers).buffered(CONCURRENT_CHECK_COUNT);
+        let roots: Vec<_> = roots.try_collect().await?;
+        let unchanged_roots = roots.iter().filter(|(root, _)| matches!(root.value, Root::Unchanged { .. }));
+        let unchanged_ids = unchanged_roots.map(|(root, _)| root.repository.clone()).collect();
+        let (mut creation_names, mut nameless_forks) =
+            (self.find_creation_names(unchanged_ids).await?, Vec::new());
+        for (root, sources) in roots {
+            let is_fork =
+                sources.is_some_and(|data| data.as_chunks().0.iter().any(|serial| serials.contains(serial)));
+            let names = if is_fork { &mut relatives.forks } else { &mut relatives.others };
             match root.value {
                 Root::Recorded { record, .. } if record.state == RepositoryState::Live => {
                     names.live.insert(record.entry.name);
                 }
                 Root::Recorded { record, .. } => _ = names.deleted.insert(record.entry.name),
-                Root::Unchanged { .. } => nameless_forks.push(root.repository),
-                Root::Named { .. } | Root::Deleted => {}
+                Root::Named { name, .. } => _ = names.live.insert(name),
+                Root::Unchanged { .. } => match creation_names.remove(&root.repository) {
+                    Some(name) => _ = names.live.insert(name),
+                    None => nameless_forks.push(root.repository),
+                },
+                Root::Deleted => {}
             }
         }
         Ok(nameless_forks)

@@ -45,13 +45,31 @@ pub struct ForkSource {
 }
 
 impl Repositories {
-    /// Returns the result of an earlier attempt of `request`, which needs no source any more.
-    pub async fn find_created_repository(
-        &self,
+    /// Makes final the rejection of a fork whose source is invalid for `reason`, and returns `None`. Returns the result of
+    /// an earlier attempt of `request` instead, which needs no source any more.
+    pub async fn reject_fork(
+        self: &Arc<Self>,
         request: CatalogRequest,
         name: &RepositoryName,
+        reason: &str,
     ) -> Result<Option<RepositorySettings>> {
-        Ok(self.find_result(request, name).await?.map(|result| result.into_settings().0))
+        if request.digest.is_none() {
+            return Ok(None);
+        }
+        self.start_receipt_sweep(request, name)?;
+        let run_attempt = || async {
+            // This fails an attempt that has resolved the source earlier, and has already looked for the receipt.
+            match self.prepare_entry_replacement(request.credential, name).await {
+                Ok(_) | Err(Error::RepositoryExists(_)) => Err(Error::InvalidRequest(format!(
+                    "an earlier attempt with this Idempotency-Key was rejected: {reason}"
+                ))),
+                Err(error) => Err(error),
+            }
+        };
+        match self.run_operation(request, name, run_attempt).await {
+            Err(Error::InvalidRequest(_)) => Ok(None),
+            result => result.map(|result: CatalogResult| Some(result.into_settings().0)),
+        }
     }
 
     /// Creates `name`, whose only ref is `default_branch` with the commit of `source`.
@@ -66,8 +84,8 @@ impl Repositories {
         let request = request.into();
         self.start_receipt_sweep(request, name)?;
         self.context.check_load()?;
-        let operation = Box::pin(self.run_fork(request, name, default_branch, &source));
-        self.run_operation(request, name, operation).await.map(|result| result.into_settings().0)
+        let run_attempt = || self.run_fork(request, name, default_branch.clone(), &source);
+        self.run_operation(request, name, run_attempt).await.map(|result| result.into_settings().0)
     }
 
     async fn run_fork(
@@ -119,7 +137,7 @@ impl Repositories {
                 let swap = self.swap_entry(credential, name, free_name.entry_bytes, Some(&entry));
                 let is_swapped = swap.await.map_err(refuse_if_unknown)?;
                 // Whoever has replaced the entry of an earlier duplicate has published its receipt.
-                Ok::<_, Error>((is_swapped, self.find_result(request, name).await?))
+                Ok::<_, Error>((is_swapped, self.admit_attempt(request, name).await?))
             };
             let (pin, written) = tokio::join!(OptionFuture::from(staging.take()), write_entry);
             let (is_swapped, earlier_result) = written?;

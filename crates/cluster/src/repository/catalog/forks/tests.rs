@@ -7,7 +7,7 @@ use refquorum_types::ObjectFormat;
 use super::*;
 use crate::object_transfer::fork_objects::MAX_CONCURRENT_FORK_COUNT;
 use crate::test_node::{TestNode, wait_until};
-use crate::{ForkNames, PurgeScope, RefUpdate};
+use crate::{PurgeScope, RefUpdate, Relatives};
 
 fn get_fork_name() -> RepositoryName {
     RepositoryName::parse_str("owner/fork").unwrap()
@@ -84,12 +84,12 @@ async fn interrupted_fork_is_absent_and_an_erasure_of_the_source_removes_its_obj
 
     let second_commit = push_root_commit(source, b"harmless").await;
     let confirmed = source.confirm_write(Credential::for_node()).await.unwrap();
-    assert_eq!(confirmed.erase_garbage(Some(Duration::ZERO)).await.unwrap().1, ForkNames::default());
+    assert_eq!(confirmed.erase_garbage(Some(Duration::ZERO)).await.unwrap().1, Relatives::default());
     assert!(!nodes.iter().any(|node| has_object(node, &fork, commit)));
 
     create_fork(source, second_commit).await.unwrap();
     let forks = repositories.purge_repositories(Credential::for_node(), source.get_name(), PurgeScope::All);
-    assert_eq!(forks.await.unwrap().live, [get_fork_name()].into());
+    assert_eq!(forks.await.unwrap().forks.live, [get_fork_name()].into());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

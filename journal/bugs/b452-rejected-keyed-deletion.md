@@ -1,0 +1,11 @@
+# B452: a keyed deletion that got 404 later deleted a new repository
+
+- **Finder:** an independent tester (a model).
+- **Symptom:** The first attempt waited in a paused node, and its repetition got 404. After the creation of the name, the first attempt deleted it.
+- **Cause:** A rejection left no receipt.
+- **Fix:** A rejected attempt writes a proposal to the register of its receipt, is evaluated again, and replaces the proposal by the rejection. An attempt that may take effect deletes a proposal first. `catalog/rejections.rs` has the argument. A rename reads the register again after the write of its new entry, because an absent entry is a value that repeats.
+- **Rejected options:** One write of the rejection misses an attempt that has already read the register. A rewrite of the root would fail that attempt, but changes `settings_version`, so rejected conditional changes would fail each other.
+- **Failed attempt:** With three reads between the entry and the root of every rename, five duplicates failed each other for 90 s.
+- **Cost:** Two swaps and one more evaluation per rejected keyed request, and a register for 24 hours or until the next keyed request of the name. One more read per keyed rename to a name without an entry. Cluster version 8.
+- **Limit:** The rejection of a keyed ref write still leaves no receipt. A write per loser would conflict with the winners of a contended ref.
+- **Tests:** `idempotency::rejection_of_a_catalog_request_is_final_for_its_key`; in `catalog::receipts::tests`, `suspended_rename_has_no_effect_after_the_rejection_of_a_duplicate` and `result_replaces_the_proposal_of_an_interrupted_rejection`.

@@ -1,0 +1,10 @@
+# B503: an erasure in a fork named neither its source nor its siblings
+
+- **Finder:** an independent tester (a model).
+- **Symptom:** Nothing showed that a repository was a fork, so its relatives kept serving a secret. No erasure named a restored fork.
+- **Cause:** The search followed only descendants, and an export did not record the sources.
+- **Fix:** An erasure searches for the origin, which is the first of the sources. `GET /REPO` and exports have it as `origin_id`, and a restore stores it as the only source of the repository that it creates. The new names are in fields of their own, because a program may purge each of `forks`.
+- **Rejected option:** A search of all repositories for the erased objects would also find copies by pushes, but a repeated erasure no longer knows those objects.
+- **Cost:** From cluster version 8 on, an erasure reads one register of every repository of the cluster, and needs a majority of every group. That is not measured.
+- **Limit:** The export of a fork by release 0.7.0 has no origin, and a restore into an existing repository keeps its origin.
+- **Tests:** `forks::erasure_names_the_forks_and_changes_none` and `erasure_names_restored_relatives_and_prints_commands_that_keep_live_repositories`.
