@@ -1,13 +1,21 @@
-//! Selects the refs of `repo import --fast-forward`, which discards no commit.
+//! Selects the refs of `repo import --fast-forward`, which discards no push.
 
+use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
 use indicatif::ProgressBar;
 
 use super::git::GitCommand;
+use super::import::Import;
 use super::upload::{has_directory_conflict, is_staging_ref};
-use crate::client::RefMap;
+use crate::client::{RefMap, RepositoryDescription};
+use crate::history::read_history;
+
+/// The `erasure_version` of a repository that has had no erasure.
+const INITIAL_ERASURE_VERSION: &str = "0-0";
+/// The concurrent requests for the histories of one repository's refs.
+const HISTORY_READER_COUNT: usize = 8;
 
 /// Returns `source_refs`, whose objects are in `clone`, and the `remote_refs` that the source lacks.
 /// Fails if that needs a forced update or a deletion.
@@ -34,6 +42,77 @@ pub(super) fn merge_refs(
         }
     }
     Ok(merged_refs)
+}
+
+/// Fails if the fast-forward of `remote_refs` to `source_refs` would undo a deletion or a forced update.
+pub(super) fn check_no_reverted_push(
+    import: &Import,
+    description: &RepositoryDescription,
+    clone: &Path,
+    remote_refs: &RefMap,
+    source_refs: &RefMap,
+) -> Result<()> {
+    let updates: Vec<_> =
+        source_refs.iter().filter(|(name, oid)| remote_refs.get(*name) != Some(oid)).collect();
+    let Some((first_name, _)) = updates.first() else { return Ok(()) };
+    ensure!(
+        description.erasure_version.as_deref().is_none_or(|version| version == INITIAL_ERASURE_VERSION),
+        "an erasure has purged the ref history, so the update of {first_name} may restore erased commits: use `git push`"
+    );
+    let check_update = |&(name, new_oid): &(&String, &String)| {
+        let mut lost_oids = HashSet::new();
+        read_history(import.client, import.name, name, usize::MAX, |change| {
+            lost_oids.extend(change.old_oid.clone());
+            Ok(())
+        })?;
+        if lost_oids.is_empty() {
+            return Ok(());
+        }
+        let Some(old_oid) = remote_refs.get(name) else {
+            bail!(
+                "{name} was deleted in the repository: delete it in the source too, or create it with `git push`"
+            )
+        };
+        if let Some(oid) = find_removed_oid(clone, old_oid, new_oid, &lost_oids, import.bar)? {
+            bail!(
+                "a forced update has removed {oid} from {name}, and the update may restore it or an ancestor: reset the ref in \
+                 the source too, or update it with `git push`"
+            );
+        }
+        Ok(())
+    };
+    std::thread::scope(|scope| {
+        let readers: Vec<_> = (updates.chunks(updates.len().div_ceil(HISTORY_READER_COUNT)))
+            .map(|chunk| scope.spawn(|| chunk.iter().try_for_each(check_update)))
+            .collect();
+        readers.into_iter().try_for_each(|reader| reader.join().expect("a reader panicked"))
+    })
+}
+
+/// Returns a commit that the update from `old_oid` to `new_oid` adds, and that `lost_oids` reach. One of those that
+/// `clone` lacks may have any ancestor, so it is returned too.
+fn find_removed_oid(
+    clone: &Path,
+    old_oid: &str,
+    new_oid: &str,
+    lost_oids: &HashSet<String>,
+    bar: &ProgressBar,
+) -> Result<Option<String>> {
+    let run_git = |subcommand, option, input| {
+        GitCommand::new(subcommand, &[option]).with_repository(clone).with_input(input)?.read_text(bar)
+    };
+    let lost_lines: String = lost_oids.iter().map(|oid| format!("{oid}\n")).collect();
+    let lookups = run_git("cat-file", "--batch-check=%(objectname)", lost_lines.clone())?;
+    if let Some(oid) = lookups.lines().find_map(|line| line.strip_suffix(" missing")) {
+        return Ok(Some(oid.into()));
+    }
+    let removed_oids = run_git("rev-list", "--stdin", format!("{lost_lines}^{old_oid}\n"))?;
+    if removed_oids.is_empty() {
+        return Ok(None);
+    }
+    let removed_oids: HashSet<_> = removed_oids.lines().collect();
+    let added_oids = run_git("rev-list", "--stdin", format!("{new_oid}\n^{old_oid}\n"))?;
+    Ok(added_oids.lines().find(|oid| removed_oids.contains(oid)).map(Into::into))
 }
 
 /// Returns false unless `clone` has both oids as commits.
