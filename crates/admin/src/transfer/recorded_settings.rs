@@ -47,7 +47,8 @@ impl RecordedSettings {
 
     /// Returns whether a setting has its default value in `description`, and another one here.
     pub fn has_additional_setting(&self, description: &RepositoryDescription) -> bool {
-        let Self { max_stored_size, write_rules, allow_fsck_errors } = Self::from_description(description);
+        let Self { max_stored_size, write_rules, allow_fsck_errors, origin_id: _ } =
+            Self::from_description(description);
         let has_rules =
             |rules: &Option<WriteRules>| rules.as_ref().is_some_and(|rules| *rules != WriteRules::default());
         (self.max_stored_size.is_some() && max_stored_size.is_none())
