@@ -4,7 +4,9 @@ use bytes::Bytes;
 use refquorum_types::ObjectId;
 
 use crate::error::check_limit;
-use crate::generate::{CommitGraph, load_changes, look_up_haves, look_up_wants, peel_to_commits};
+use crate::generate::{
+    CommitChanges, CommitGraph, compute_changes, load_changes, look_up_haves, look_up_wants, peel_to_commits,
+};
 use crate::ingest::{
     CheckLevel, Links, MAX_TREE_DEPTH, SpecialFile, TreeGraph, check_object, check_special_file,
     iterate_trees,
@@ -21,11 +23,18 @@ pub struct Auditor<'a> {
     check_level: CheckLevel,
     /// For each finished object, the index in `defects` of a defect that it reaches.
     results: OidMap<Option<u32>>,
-    defects: Vec<String>,
+    defects: Vec<Defect>,
+    checks_presence: bool,
     tree_graph: TreeGraph,
     valid_files: foldhash::HashSet<(ObjectId, SpecialFile)>,
     /// Trees that reach no defect.
     valid_trees: RecentTrees,
+}
+
+pub struct Defect {
+    pub description: String,
+    /// The linked object that the store lacks, if that is the defect.
+    pub absent_oid: Option<ObjectId>,
 }
 
 struct Frame {
@@ -57,6 +66,7 @@ impl<'a> Auditor<'a> {
             check_level: CheckLevel::Import,
             results,
             defects,
+            checks_presence: false,
             tree_graph,
             valid_files,
             valid_trees,
@@ -67,8 +77,13 @@ impl<'a> Auditor<'a> {
         Self { check_level, ..self }
     }
 
-    /// Returns the description of one defect that the pinned `root` reaches.
-    pub fn find_defect(&mut self, root: ObjectId) -> Result<Option<&str>> {
+    /// Makes [`Self::find_defect`] look up each blob, and treat an absent object as a defect.
+    pub fn with_presence_check(self) -> Self {
+        Self { checks_presence: true, ..self }
+    }
+
+    /// Returns one defect that the pinned `root` reaches.
+    pub fn find_defect(&mut self, root: ObjectId) -> Result<Option<&Defect>> {
         let mut stack: Vec<Frame> = Vec::new();
         let (mut oid, mut kind) = (root, self.reader.get_entry(&root)?.header.kind);
         let defect_index = loop {
@@ -77,9 +92,15 @@ impl<'a> Auditor<'a> {
                 Some(None) => {}
                 None => match self.check_object(oid, kind, oid == root) {
                     Ok(frame) => stack.push(frame),
-                    Err(error @ Error::InvalidObject { .. }) => break self.add_defect(error.to_string()),
+                    Err(error @ Error::InvalidObject { .. }) => {
+                        break self.add_defect(error.to_string(), None);
+                    }
                     Err(error @ Error::LimitExceeded { .. }) => {
-                        break self.add_defect(format!("invalid {kind} {oid}: {error}"));
+                        break self.add_defect(format!("invalid {kind} {oid}: {error}"), None);
+                    }
+                    Err(Error::MissingObject { oid }) if self.checks_presence => {
+                        break self
+                            .add_defect(format!("the called replica lacks the object {oid}"), Some(oid));
                     }
                     Err(error) => return Err(error),
                 },
@@ -106,7 +127,7 @@ impl<'a> Auditor<'a> {
     /// some others. It fails for a tree that is too deep, which breaks every fetch, and returns any other defect.
     /// It fails with [`Self::COMMIT_LIMIT_NAME`] instead of checking more than `max_commit_count` commits.
     pub fn check_added_objects(
-        mut self,
+        &mut self,
         new_oids: &[ObjectId],
         current_oids: &[ObjectId],
         max_commit_count: u64,
@@ -132,15 +153,30 @@ impl<'a> Auditor<'a> {
         check_limit(Self::COMMIT_LIMIT_NAME, max_commit_count, indexes.len() as u64)?;
         // Parents come first, so the previous version of each tree is within the depth limit.
         for index in indexes {
-            self.check_changes(graph.get_node(index).oid, &mut defect)?;
+            self.check_commit(graph.get_node(index).oid, &mut defect)?;
         }
         Ok(defect)
     }
 
-    fn check_changes(&mut self, commit: ObjectId, defect: &mut Option<Error>) -> Result<()> {
+    /// Returns a defect in the tree of the commit `new_oid` that none of the commits `old_oids` has at the same path.
+    /// All oids are pinned, and a tag stands for its target.
+    pub fn check_tree_change(&mut self, new_oid: ObjectId, old_oids: &[ObjectId]) -> Result<Option<Error>> {
+        let (reader, mut defect) = (&{ self.reader }, None);
+        let old_commits = peel_to_commits(reader, &look_up_haves(reader, old_oids)?)?;
+        for commit in peel_to_commits(reader, &look_up_wants(reader, &[new_oid], |_| None)?)? {
+            self.check_changes(&compute_changes(reader, &commit, &old_commits)?, &mut defect)?;
+        }
+        Ok(defect)
+    }
+
+    fn check_commit(&mut self, commit: ObjectId, defect: &mut Option<Error>) -> Result<()> {
         let (reader, kind) = (&{ self.reader }, ObjectKind::Commit);
         record_defect(self.check_data(commit, kind, &reader.load_data(&commit, kind)?, &[]), defect)?;
-        let changes = load_changes(reader, &commit)?;
+        self.check_changes(&*load_changes(reader, &commit)?, defect)
+    }
+
+    fn check_changes(&mut self, changes: &CommitChanges, defect: &mut Option<Error>) -> Result<()> {
+        let reader = &{ self.reader };
         for change in changes.added.iter().filter(|change| change.kind == ObjectKind::Tree) {
             let Some(previous) = change.previous else {
                 record_defect(self.check_whole_tree(change.oid), defect)?;
@@ -165,7 +201,7 @@ impl<'a> Auditor<'a> {
             Err(Error::InvalidObject {
                 oid,
                 kind: ObjectKind::Tree,
-                reason: format!("it reaches an {defect}"),
+                reason: format!("it reaches an {}", defect.description),
             })
         })
     }
@@ -189,8 +225,8 @@ impl<'a> Auditor<'a> {
         Ok(links)
     }
 
-    fn add_defect(&mut self, description: String) -> u32 {
-        self.defects.push(description);
+    fn add_defect(&mut self, description: String, absent_oid: Option<ObjectId>) -> u32 {
+        self.defects.push(Defect { description, absent_oid });
         self.defects.len() as u32 - 1
     }
 
@@ -202,6 +238,11 @@ impl<'a> Auditor<'a> {
         let data = reader.load_data(&oid, kind)?;
         let similar_data = if is_tree { self.valid_trees.find_similar_tree(&data) } else { Bytes::new() };
         let links = self.check_data(oid, kind, &data, &similar_data)?;
+        for (link, _) in
+            links.added.iter().filter(|(_, kind)| self.checks_presence && *kind == ObjectKind::Blob)
+        {
+            reader.get_entry(link)?;
+        }
         let root_link = if is_tree { is_root.then_some((oid, kind)) } else { links.added.first().copied() };
         if let Some((tree, ObjectKind::Tree)) = root_link {
             self.tree_graph.check_depth(reader, tree, MAX_TREE_DEPTH, &mut |_| Ok(()))?;

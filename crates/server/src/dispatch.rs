@@ -22,7 +22,7 @@ use crate::audit_log::{annotate_request, start_audit_record};
 use crate::body::RequestBody;
 use crate::call::{
     Call, MAX_ATTEMPT_COUNT, Origin, REQUEST_ID_HEADER, RequestId, confirm_answer, get_protocol_version,
-    parse_repository_name,
+    parse_repository_name, redirect_after_damage,
 };
 use crate::error::{Error, Result};
 use crate::idempotency::convert_refusal;
@@ -128,6 +128,7 @@ async fn serve_route(
         (route.get_spec(), route.get_repository_name().map(parse_repository_name).transpose()?);
     name.as_ref().map_or_else(|| check_admin_route(&claims, route), |name| claims.check_repository(name))?;
     spec.parameters.check_query(head.uri.query())?;
+    route.check_idempotency_key(&head.headers)?;
     body.select_encoding(&head.headers)?;
     let is_read = route.is_read();
     let is_hot =
@@ -391,7 +392,7 @@ async fn serve_repository_route(
         RepositoryRoute::CreateCommit => Box::pin(commits::create_commit(call, repository)).await,
         RepositoryRoute::CreateMerge => Box::pin(create_merge(call, repository)).await,
     };
-    match confirm_answer(repository, result).await {
+    match confirm_answer(repository, redirect_after_damage(repository, result)).await {
         Err(Error::Cluster(ClusterError::Elsewhere(_)))
             if is_first_attempt && call.hop_count == 0 && repository.is_lagging() => {}
         result => return result,

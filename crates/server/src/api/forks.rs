@@ -1,7 +1,8 @@
-//! Resolves the source of a fork, and describes the forks that an erasure has found.
+//! Resolves the source of a fork, and describes the relatives that an erasure has found.
 
+use http::StatusCode;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use refquorum_cluster::{ForkNames, ForkSource, RepositorySettings};
+use refquorum_cluster::{ForkSource, Relatives, RepositorySettings};
 use refquorum_git::{CommitGraph, ObjectReader};
 use refquorum_types::{ClusterVersion, ObjectFormat, RefName, RepositoryName};
 use serde::{Deserialize, Serialize};
@@ -9,7 +10,7 @@ use utoipa::ToSchema;
 
 use super::contents::peel_commit;
 use super::revisions::{Revision, read_objects, resolve_revisions};
-use crate::call::{Call, confirm_answer};
+use crate::call::{Call, confirm_answer, redirect_after_damage};
 use crate::error::{Error, Result};
 
 const REVISION_FIELD: &str = "source.revision";
@@ -27,15 +28,21 @@ pub(super) struct SourceRequest {
 pub(super) struct ForkList {
     /// The direct and indirect forks. Each may still hold the erased objects.
     forks: Vec<String>,
-    /// The names under which such forks were deleted, and have not been purged.
+    /// The names under which such forks were deleted, and have not been purged. Purge them only with `deleted_only`,
+    /// because an unrelated repository may have the name now.
     deleted_forks: Vec<String>,
+    /// The other repositories with the same `origin_id`, such as the sources and their forks. Each may hold the objects too.
+    relatives: Vec<String>,
+    /// The names under which such repositories were deleted, and have not been purged.
+    deleted_relatives: Vec<String>,
 }
 
-impl From<ForkNames> for ForkList {
-    fn from(ForkNames { live, deleted }: ForkNames) -> Self {
-        let [forks, deleted_forks] =
-            [live, deleted].map(|names| names.iter().map(ToString::to_string).collect());
-        Self { forks, deleted_forks }
+impl From<Relatives> for ForkList {
+    fn from(Relatives { forks, others }: Relatives) -> Self {
+        let [forks, deleted_forks, relatives, deleted_relatives] =
+            [forks.live, forks.deleted, others.live, others.deleted]
+                .map(|names| names.iter().map(ToString::to_string).collect());
+        Self { forks, deleted_forks, relatives, deleted_relatives }
     }
 }
 
@@ -55,14 +62,17 @@ pub(super) async fn create_fork(
     let catalog_request = call.build_catalog_request().await?;
     let source = match resolve_source(call, &source_name, request.revision, object_format).await {
         // The source may have changed since an earlier attempt has created the fork.
-        Err(error) if error.is_rejection() => {
-            return cluster.repositories.find_created_repository(catalog_request, name).await?.ok_or(error);
+        Err(error) if error.is_rejection() && error.classify_error().0 != StatusCode::UNAUTHORIZED => {
+            let reason = error.to_string();
+            return cluster.repositories.reject_fork(catalog_request, name, &reason).await?.ok_or(error);
         }
         result => result?,
     };
     let default_branch = default_branch.unwrap_or_else(|| source.repository.get_default_branch().clone());
     default_branch.check_depth().map_err(Error::from_invalid)?;
-    Ok(cluster.repositories.create_fork(catalog_request, name, default_branch, source).await?)
+    let repository = source.repository.clone();
+    let result = cluster.repositories.create_fork(catalog_request, name, default_branch, source).await;
+    Ok(result.map_err(|error| repository.redirect_after_damage(error))?)
 }
 
 async fn resolve_source(
@@ -75,7 +85,7 @@ async fn resolve_source(
     repository.check_current()?;
     let value = utf8_percent_encode(revision.as_deref().unwrap_or("HEAD"), NON_ALPHANUMERIC).to_string();
     let result = resolve_revisions(&repository, &[Revision { field: REVISION_FIELD, value: &value }]).await;
-    let (oids, pins) = confirm_answer(&repository, result).await?;
+    let (oids, pins) = confirm_answer(&repository, redirect_after_damage(&repository, result)).await?;
     if let Some(format) = object_format.filter(|format| *format != repository.get_object_format()) {
         return Err(Error::from_invalid(format_args!(
             "object_format={}, but source.repository={name} has {}",
@@ -92,6 +102,7 @@ async fn resolve_source(
             tip.map(|tip| CommitGraph::new(reader).find_merge_bases(&commit, &tip)).transpose()?;
         Ok((commit, merge_bases.into_iter().flatten().next()))
     };
-    let ((commit, merge_base), pins) = read_objects(call, &repository, pins, find_commits).await?;
+    let result = read_objects(call, &repository, pins, find_commits).await;
+    let ((commit, merge_base), pins) = redirect_after_damage(&repository, result)?;
     Ok(ForkSource { repository, commit, merge_base, pins })
 }

@@ -6,11 +6,13 @@
 //! | [`admit`] | Rejects malformed and stale commands before their pack is read, and waits for capacity. |
 //! | [`endorsed`] | Commits a small update without a barrier, in place of the later stages, if it passes every check. |
 //! | [`validate`] | Checks the pack and the new values. It has no [`ConfirmedRepository`], so it stores nothing. |
+//! | [`audit`] | Checks the stored objects that the new values add, if the repository may store invalid ones. |
 //! | [`replicate`] | Stores the pack, and copies objects between this replica and a majority. |
 //! | [`policy`] | Checks the commands against the settings, in the snapshot of each transaction. |
 //! | [`commit`] | Proposes transactions until the update has a result. |
 
 mod admit;
+mod audit;
 mod commit;
 mod endorsed;
 mod fast_forward;
@@ -18,6 +20,7 @@ pub(super) mod landing;
 mod large_updates;
 mod policy;
 mod replicate;
+pub(super) mod resent_pushes;
 mod scope_limit;
 mod streamed;
 #[cfg(test)]
@@ -62,6 +65,9 @@ pub struct Writer {
     pub is_import: bool,
     /// Set for an admin token, which `read_only` and `protected_refs` do not bind.
     pub is_admin: bool,
+    /// Set for a push that follows an advertisement, and that its HTTP library may send twice. Its outcome is unknown if
+    /// the token has made the same change before, unless it has got an advertisement since.
+    pub may_be_resent: bool,
     /// Replaces the credential's token in the history and in events, for an update on behalf of several tokens.
     pub actor_override: Option<Option<Arc<Actor>>>,
     /// Validates a pack that is too large for an async worker.
@@ -81,6 +87,7 @@ impl Writer {
             namespace_prefixes,
             is_import: false,
             is_admin: false,
+            may_be_resent: false,
             actor_override: None,
             validation_pool: BlockingPool::LowPriority,
         }
@@ -191,6 +198,7 @@ impl Repository {
         if let ([RefUpdate { name, .. }], [result, ..]) = (updates, &update.results[..]) {
             self.record_result(name, result);
         }
+        self.check_stale_push(writer, updates, &update.results).await?;
         Ok(update.results)
     }
 
@@ -254,7 +262,7 @@ impl Update<'_> {
         }
         let new_oids = self.list_oids(|command| &command.new);
         let missing_oids = self.pin_new_values(&new_oids, scope).await?;
-        self.validate_new_values(new_oids, missing_oids).await
+        self.validate_new_values(new_oids, missing_oids, has_pack).await
     }
 
     /// Validates and stores a small pack on this thread. Returns false if it needs [`Self::ingest_pack_in_pool`].
