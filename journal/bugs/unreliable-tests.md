@@ -90,3 +90,4 @@ Turning the first into a rejection would bring B45 back. That the CI failure was
 - **Symptom:** Once, beside other tests, the mock server read bytes that were not UTF-8 from its first connection.
 - **Likely cause,** not reproduced: a node of another test called the former ephemeral port of a stopped peer with TLS.
 - **Fix:** The mock listens on 127.0.0.2, which no node uses. The assertions are unchanged.
+- The mock servers of `delayed_change_of_settings…` and of `GitProxy` each failed once in the same way. All mocks of the integration tests now use that address, which replaces the proxy's check for a TLS record.

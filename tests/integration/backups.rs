@@ -293,7 +293,7 @@ fn overwrites_a_repository_at_its_ref_limit() {
 fn export_tries_a_failed_url_only_once() {
     let (cluster, directory) = (TestCluster::get_shared(), create_directory());
     ["failover/a", "failover/b"].iter().for_each(|name| _ = create_distinct_repository(&cluster, name));
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let listener = TcpListener::bind(MOCK_ADDRESS).unwrap();
     let urls = format!("http://{},{}", listener.local_addr().unwrap(), cluster.get_node(EAST_1).url);
     let (sender, connections) = std::sync::mpsc::channel();
     std::thread::spawn(move || listener.incoming().try_for_each(|_socket| sender.send(())));
@@ -792,7 +792,7 @@ fn export_follows_no_link_that_replaces_its_locks_during_the_run() {
 /// Runs `repo restore . --overwrite` through a proxy that closes the connection of the `PATCH` with `patch_index`
 /// instead of forwarding it. Returns the body of that request.
 fn intercept_settings_change(cluster: &TestCluster, directory: &Path, patch_index: usize) -> Value {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let listener = TcpListener::bind(MOCK_ADDRESS).unwrap();
     let address = listener.local_addr().unwrap();
     let mut restore =
         create_command(&["repo", "restore", ".", "--overwrite", "--url", &format!("http://{address}")]);

@@ -75,7 +75,7 @@ fn forward_request(
 fn exports_and_lists_a_repository_that_is_renamed_into_an_earlier_page_of_every_listing() {
     let (cluster, directory) = (TestCluster::get_shared(), create_directory());
     ["skipped/m", "skipped/z"].into_iter().for_each(|name| create_repository(&cluster, name));
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let listener = TcpListener::bind(MOCK_ADDRESS).unwrap();
     let address = listener.local_addr().unwrap();
     let run_command = |arguments: &[&str]| {
         let mut command =
@@ -126,7 +126,7 @@ fn lists_an_owner_of_one_page_without_a_scan_for_renames() {
         let page = cluster.call_api(WEST_1, "GET", &format!("repos/unpaged?{query}"), &Value::Null);
         assert_eq!(page.expect_json(200)["is_complete"], false, "query={query}");
     }
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let listener = TcpListener::bind(MOCK_ADDRESS).unwrap();
     listener.set_nonblocking(true).unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let mut command = create_command(&["repo", "list", "unpaged", "--url", &url]);

@@ -347,7 +347,7 @@ fn relay_request(client: &TcpStream, address: &str, is_lost: impl FnOnce(&str) -
 
 /// Starts a relay that drops the first response to each write. Returns its URL, and one message per dropped response.
 fn start_lossy_relay(cluster: &TestCluster) -> (String, mpsc::Receiver<()>) {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let listener = TcpListener::bind(MOCK_ADDRESS).unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let (address, (sender, lost_requests)) =
         (cluster.get_node(EAST_1).url.replace("http://", ""), mpsc::channel());

@@ -6,8 +6,6 @@ use std::process::{Command, Output};
 
 use super::Remote;
 
-const TLS_HANDSHAKE_TYPE: u8 = 0x16;
-
 pub struct GitProxy<'a> {
     remote: &'a Remote<'a>,
     listener: TcpListener,
@@ -15,7 +13,7 @@ pub struct GitProxy<'a> {
 
 impl<'a> GitProxy<'a> {
     pub fn new(remote: &'a Remote) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let listener = TcpListener::bind(super::MOCK_ADDRESS).unwrap();
         listener.set_nonblocking(true).unwrap();
         Self { remote, listener }
     }
@@ -44,10 +42,6 @@ impl<'a> GitProxy<'a> {
                     continue;
                 };
                 let mut input = BufReader::new(socket.try_clone().unwrap());
-                // A node of another cluster can still connect to the former owner of this port, with a TLS record.
-                if input.fill_buf().unwrap().first() == Some(&TLS_HANDSHAKE_TYPE) {
-                    continue;
-                }
                 let start = read_request_start(&mut input);
                 let is_listing = start.starts_with(b"GET") || start.windows(7).any(|word| word == b"ls-refs");
                 let mut upstream = self.remote.cluster.connect_socket(select_node(is_listing));

@@ -33,6 +33,8 @@ pub use socket::{build_creation, exchange_request};
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_refquorum");
 /// Bounds every wait. It detects hangs and says nothing about speed.
 pub const TIMEOUT: Duration = Duration::from_secs(90);
+/// For mock servers. The nodes of other tests keep calling the former ports of their stopped peers on 127.0.0.1.
+pub const MOCK_ADDRESS: &str = "127.0.0.2:0";
 pub const MAIN: &str = "refs/heads/main";
 
 pub fn create_directory() -> tempfile::TempDir {

@@ -18,7 +18,7 @@ impl TestCluster {
     /// an error. The script has the variables `directory`, `token`, `EXECUTABLE` and `CLUSTER`, and
     /// may edit the response in `directory/response`. `directory/requests` lists each `$1` so far.
     pub fn hook_requests(&self, command: &mut Command, directory: &Path, hook: &str) {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let listener = TcpListener::bind(super::MOCK_ADDRESS).unwrap();
         let (mut proxied, arguments) =
             (Command::new(command.get_program()), command.get_args().collect::<Vec<_>>());
         let index = arguments.iter().position(|argument| *argument == "--dir").unwrap();
