@@ -47,6 +47,9 @@ pub struct RecoveryArguments {
     /// Keep or revert the other refs of a push with an unreadable value. Required if there are any
     #[arg(long, value_name = "ACTION", value_parser = ["keep", "revert"])]
     related_refs: Option<String>,
+    /// Let --related-refs revert keep the refs that it cannot revert, which can leave a part of an atomic push
+    #[arg(long, requires = "related_refs")]
+    keep_unrevertible_refs: bool,
 }
 
 #[derive(Deserialize)]
@@ -102,10 +105,13 @@ pub(crate) fn declare_node_lost(
 }
 
 pub(crate) fn recover_groups(client: &Client, output: Output, arguments: &RecoveryArguments) -> Result<()> {
-    let request = json!({
+    let mut request = json!({
         "lost_nodes": arguments.lost_nodes, "accept_data_loss": arguments.accept_data_loss,
         "related_refs": arguments.related_refs,
     });
+    if arguments.keep_unrevertible_refs {
+        request["keep_unrevertible_refs"] = true.into();
+    }
     // The sources verify every object of a damaged repository.
     let response: Value = client.call_api_with_timeout(Method::POST, "cluster/recover", &request, None)?;
     let RecoveryReport { map_version, groups, unreadable_refs, related_refs } =

@@ -127,7 +127,7 @@ impl NodeContext {
             diverged_names: DivergedNames::load_stored(&storage)?,
             incomplete_replicas: IncompleteReplicas::load_stored(storage.clone())?,
             cluster_clock: ClusterClock::load_stored(&storage)?,
-            running_clock: RunningClock::load_stored(&storage)?,
+            running_clock: RunningClock::load_stored(&storage, environment.get_monotonic_time())?,
             event_log: EventLog::load_stored(storage.clone())?,
             config,
             node_id,

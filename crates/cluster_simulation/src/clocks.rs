@@ -1,11 +1,11 @@
-//! The true time, the time of day of each node, and the faults that separate them.
+//! The true time, the time of day and the monotonic clock of each node, and the faults that separate them.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::{Duration, SystemTime};
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::executor::{get_elapsed_time, pause_process};
 use crate::random::{
@@ -58,6 +58,8 @@ struct Clock {
 struct ClockState {
     /// By node name.
     clocks: BTreeMap<&'static str, Clock>,
+    /// How far the monotonic clock of each node is ahead. It affects retentions, but no timer.
+    monotonic_offsets: BTreeMap<&'static str, Duration>,
     suspended_duration: Duration,
     change_count: u64,
 }
@@ -84,6 +86,16 @@ pub fn read_clock(node_name: &str) -> SystemTime {
     let initial_clock = Clock { time: SystemTime::UNIX_EPOCH + START_TIME, set_at: Some(Duration::ZERO) };
     let clock = STATE.with_borrow(|state| state.clocks.get(node_name).copied()).unwrap_or(initial_clock);
     clock.time + clock.set_at.map_or(Duration::ZERO, |set_at| get_elapsed_time() - set_at)
+}
+
+pub fn read_monotonic_clock(node_name: &str) -> Instant {
+    Instant::now()
+        + STATE.with_borrow(|state| state.monotonic_offsets.get(node_name).copied()).unwrap_or_default()
+}
+
+#[cfg(test)]
+pub fn advance_monotonic_clock(node_name: &'static str, duration: Duration) {
+    STATE.with_borrow_mut(|state| *state.monotonic_offsets.entry(node_name).or_default() += duration);
 }
 
 fn replace_clock(node_name: &'static str, clock: Clock) {

@@ -19,7 +19,7 @@ use refquorum_transport::{Body, BoxFuture};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout_at};
 
-use crate::clocks::{read_clock, reset_clocks};
+use crate::clocks::{read_clock, read_monotonic_clock, reset_clocks};
 use crate::coroutine::{self, run_coroutine};
 use crate::executor::{ProcessId, get_current_process, get_process_name, is_process_alive, spawn_task};
 use crate::random::{choose_item, sample_duration, sample_number};
@@ -67,6 +67,10 @@ impl io::Read for FailedBody {
 impl Environment for SimulatedEnvironment {
     fn get_system_time(&self) -> SystemTime {
         read_clock(get_process_name(get_current_process()))
+    }
+
+    fn get_monotonic_time(&self) -> Instant {
+        read_monotonic_clock(get_process_name(get_current_process()))
     }
 
     fn get_vm_generation(&self) -> u64 {

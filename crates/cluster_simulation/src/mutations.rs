@@ -77,8 +77,8 @@ pub const MUTATIONS: &[Mutation] = &[
         expectation: Unsafe,
         substitutions: &[[
             "cluster/seat_copy/table_copy",
-            "sources.iter().enumerate()",
-            "sources.iter().enumerate().take(1)",
+            "self.copy_rows(tables, sources,",
+            "self.copy_rows(tables, &sources[..sources.len().min(1)],",
         ]],
     },
     Mutation {

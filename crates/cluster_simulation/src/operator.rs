@@ -5,7 +5,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use refquorum_cluster::{Cluster, ClusterStatus, Credential, Error, NodeCommand, RelatedRefsAction, Result};
+use refquorum_cluster::{
+    Cluster, ClusterStatus, Credential, Error, NodeCommand, RelatedRefsAction, RelatedRefsChoice, Result,
+};
 use refquorum_simulation::Violation;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -134,7 +136,10 @@ impl Simulation {
                         Credential::for_node(),
                         &lost_nodes,
                         accepts_data_loss,
-                        Some(RelatedRefsAction::Revert),
+                        RelatedRefsChoice {
+                            action: Some(RelatedRefsAction::Revert),
+                            keeps_unrevertible_refs: true,
+                        },
                     )
                     .await
             };

@@ -13,8 +13,8 @@ use crate::proposer::{HostProposal, Progress};
 use crate::recovery::{collect_undecided_votes, select_votes};
 use crate::transaction::Status;
 use crate::{
-    Ballot, Host, Message, Priority, Replica, Submission, Transaction, UpdateOutcome, UpdateRequest, Vote,
-    Write,
+    AcceptTime, Ballot, Host, Message, Priority, Replica, Submission, Transaction, UpdateOutcome,
+    UpdateRequest, Vote, Write,
 };
 
 /// A reservation must last until a client has fetched the ref's value, rebased and pushed. It is also limited to a
@@ -129,9 +129,10 @@ impl<H: Host> Replica<H> {
             self.proposals.widen_names(proposal, names, added_weight);
             return self.requeue_proposal(proposal);
         }
-        let transactions: Vec<_> = select_votes(votes).into_iter().map(|vote| vote.transaction).collect();
-        for transaction in &transactions {
-            self.send_recovered_accept(proposal, ballot, transaction.clone());
+        let votes = select_votes(votes);
+        let transactions: Vec<_> = votes.iter().map(|vote| vote.transaction.clone()).collect();
+        for vote in votes {
+            self.send_recovered_accept(proposal, ballot, vote);
         }
         let expires_at = self.now + self.settings.ballot_lifetime;
         let prepared = PreparedBallot { ballot, names: proposal.names.clone(), expires_at };
@@ -199,7 +200,7 @@ impl<H: Host> Replica<H> {
             self.held_ballots.insert_ballot(prepared);
             return Some(UpdateOutcome::Superseded);
         };
-        let accept = self.prepare_accept(proposal, prepared.ballot, transaction);
+        let accept = self.prepare_accept(proposal, prepared.ballot, transaction, None);
         self.start_phase(proposal, Phase::Accepting { prepared });
         self.submit_transaction(proposal, accept)
     }
@@ -209,13 +210,13 @@ impl<H: Host> Replica<H> {
         &mut self,
         proposal: &mut HostProposal<H>,
         ballot: Ballot,
-        transaction: Arc<Transaction>,
+        Vote { transaction, accept_time, .. }: Vote,
     ) {
         let is_own = proposal.transaction.as_ref().is_some_and(|own| own.id == transaction.id);
         if is_own {
             proposal.confirmed_id = Some(transaction.id);
         }
-        let accept = self.prepare_accept(proposal, ballot, transaction);
+        let accept = self.prepare_accept(proposal, ballot, transaction, accept_time);
         self.send_confirmed(accept, proposal.get_request().filter(|_| is_own));
     }
 
@@ -225,10 +226,11 @@ impl<H: Host> Replica<H> {
         proposal: &HostProposal<H>,
         ballot: Ballot,
         transaction: Arc<Transaction>,
+        voted_time: Option<AcceptTime>,
     ) -> Submission {
         self.get_tally_mut(transaction.id, ballot).proposal = Some(proposal.id);
         let broadcast = !self.has_near_majority();
-        let accept_time = self.host.get_accept_time(proposal.truncation_count);
+        let accept_time = self.host.get_accept_time(proposal.truncation_count, voted_time);
         Submission::Accept { vote: Vote { ballot, transaction, accept_time }, broadcast }
     }
 }

@@ -104,7 +104,12 @@ pub trait Host {
     }
 
     /// Returns the time of a new Accept whose ballot was prepared after `truncation_count` was known.
-    fn get_accept_time(&self, _truncation_count: u128) -> Option<AcceptTime> {
+    /// `voted_time` is that of the vote from which a transaction is recovered, and which may have committed it.
+    fn get_accept_time(
+        &self,
+        _truncation_count: u128,
+        _voted_time: Option<AcceptTime>,
+    ) -> Option<AcceptTime> {
         None
     }
 

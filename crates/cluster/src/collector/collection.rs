@@ -72,6 +72,7 @@ impl Collector {
         }
         self.prune_receipt_archive(&handle.id, self.is_repository_deleted(&handle.id)).await?;
         self.prune_register_ages(&handle.id).await?;
+        self.prune_horizon_archive(&handle.id).await?;
         let collect = move || {
             let (storage, get_roots) =
                 (&collector.context.storage, || collector.list_roots(&handle, retention));

@@ -10,6 +10,8 @@ use refquorum_types::RepositoryId;
 use super::Collector;
 use super::expiry::PruningScope;
 use crate::encoding::encode_value;
+use crate::tables::Row;
+use crate::tables::history::horizon_archive::{HorizonArchiveTable, is_superseded};
 use crate::tables::history::table::HistoryTable;
 use crate::tables::keys::COMPLETED_TRUNCATION_KEY;
 use crate::tables::registers::version_horizon::Truncations;
@@ -51,5 +53,13 @@ impl Collector {
             storage.append_batch(repository, batch);
         }
         Ok(!undecided.lacks_answers)
+    }
+
+    /// Keeps only the highest archived horizon of each ref, and none of a purged repository.
+    pub(crate) async fn prune_horizon_archive(&self, repository: &RepositoryId) -> io::Result<()> {
+        let (storage, id) = (self.context.storage.clone(), repository.clone());
+        let is_deleted = self.is_repository_deleted(repository);
+        let is_selected = move |(key, _): &Row| Ok(is_deleted || is_superseded(&storage, &id, key)?);
+        self.delete_selected_rows(repository, &HorizonArchiveTable, is_selected).await
     }
 }

@@ -17,11 +17,12 @@ use crate::tables::register_ages::{
 impl Collector {
     /// Deletes the rows of a seat copy whose values the replica has not imported.
     pub(crate) async fn prune_register_ages(&self, repository: &RepositoryId) -> io::Result<()> {
-        let (storage, id) = (self.context.storage.clone(), repository.clone());
+        let (storage, id, now) =
+            (self.context.storage.clone(), repository.clone(), self.context.get_running_time());
         let is_outdated = move |(key, _): &Row| {
             let (name, key_prefix) = decode_key(key)?;
             Ok(key.ends_with(&[COPIED_SUFFIX])
-                && read_current_start_time(&storage, &id, &name, key_prefix)?.is_none())
+                && read_current_start_time(&storage, &id, &name, key_prefix, now)?.is_none())
         };
         self.delete_selected_rows(repository, &RegisterAgeTable, is_outdated).await
     }

@@ -51,6 +51,11 @@ pub type BodyConsumer = Box<dyn FnOnce(&mut dyn BufRead) + Send>;
 pub trait Environment: Send + Sync {
     fn get_system_time(&self) -> SystemTime;
 
+    /// Returns the clock that measures retentions. A simulation advances it separately for each node.
+    fn get_monotonic_time(&self) -> Instant {
+        Instant::now()
+    }
+
     /// Returns the generation counter of the virtual machine at the start of the process, or 0 without one.
     fn get_vm_generation(&self) -> u64;
 

@@ -25,6 +25,37 @@ pub struct RecoveryReport {
     pub related_refs: Vec<RelatedRef>,
 }
 
+/// What the operator allows a recovery to do with the `related_refs` of its report.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RelatedRefsChoice {
+    pub action: Option<RelatedRefsAction>,
+    /// Lets [`RelatedRefsAction::Revert`] keep the refs that it cannot revert.
+    pub keeps_unrevertible_refs: bool,
+}
+
+impl RelatedRefsChoice {
+    /// Rejects a recovery that may split a push without the operator's confirmation.
+    pub(super) fn check_related_refs(self, related_refs: &[RelatedRef]) -> Result<()> {
+        let (first, remedy) = match self.action {
+            None => (
+                related_refs.first(),
+                "pass --related-refs revert if those pushes were atomic, or else --related-refs keep",
+            ),
+            Some(RelatedRefsAction::Revert) if !self.keeps_unrevertible_refs => (
+                related_refs.iter().find(|related| !related.is_revertible),
+                "a source cannot revert it; pass --keep-unrevertible-refs to keep the values of those refs, which \
+                 can leave a part of an atomic push",
+            ),
+            Some(_) => return Ok(()),
+        };
+        let Some(RelatedRef { name, .. }) = first else { return Ok(()) };
+        Err(Error::InvalidRequest(format!(
+            "a push with an unreadable value also wrote {name} or may have, and the command without \
+             --accept-data-loss lists all such refs; {remedy}"
+        )))
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ListOccupancies {
     /// That of the recovery which may name the receiver as a source. The receiver records it before it answers.
@@ -75,12 +106,12 @@ impl MembershipDriver {
         credential: Credential,
         lost_node_names: &[String],
         accepts_data_loss: bool,
-        action: Option<RelatedRefsAction>,
+        choice: RelatedRefsChoice,
     ) -> Result<RecoveryReport> {
         let (context, mut generation) = (&self.context, self.context.environment.generate_random());
         let (mut map, mut plan) =
             self.plan_recovery(lost_node_names, accepts_data_loss.then_some(generation)).await?;
-        let damage = (self.check_recovery_sources(&plan, accepts_data_loss, action).await)
+        let damage = (self.check_recovery_sources(&plan, accepts_data_loss, choice).await)
             .map_err(|error| Error::NoQuorum(format!("cannot verify the objects of a source: {error}")))?;
         if damage.is_some() {
             // The check can take long enough for a source to restart. An image from before its changes must not pass as
@@ -91,15 +122,8 @@ impl MembershipDriver {
         }
         let (groups, DamageReport { unreadable_refs, related_refs }) =
             (plan.describe_groups(), damage.unwrap_or_default());
-        if accepts_data_loss
-            && action.is_none()
-            && let Some(first) = related_refs.first()
-        {
-            return Err(Error::InvalidRequest(format!(
-                "a push with an unreadable value also wrote {}, and the command without --accept-data-loss lists all such \
-                 refs; pass --related-refs revert if those pushes were atomic, or else --related-refs keep",
-                first.name
-            )));
+        if accepts_data_loss {
+            choice.check_related_refs(&related_refs)?;
         }
         if !accepts_data_loss || groups.is_empty() {
             return Ok(RecoveryReport { map_version: None, groups, unreadable_refs, related_refs });

@@ -21,6 +21,8 @@ enum Writer {
     TimeAndVersion(SystemTime, u64),
     /// The time of a merge without objects, any of whose values may be from one transaction.
     Merge(SystemTime),
+    /// The unknown transactions whose versions lie strictly between these two.
+    Gap(u64, u64),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -80,10 +82,27 @@ impl Findings {
             }
             let previous_count = undone_writers.len();
             undone_writers.extend(writers);
-            if !includes_related || undone_writers.len() == previous_count {
+            if !includes_related {
+                return reversions;
+            } else if undone_writers.len() == previous_count {
+                let is_gap = |writer: &&Writer| matches!(writer, Writer::Gap(..));
+                let gaps = Vec::from_iter(undone_writers.iter().filter(is_gap).copied());
+                for name in names.iter().filter(|name| self.may_be_written_in_gap(name, &gaps)) {
+                    reversions.entry(name.clone()).or_insert(None);
+                }
                 return reversions;
             }
         }
+    }
+
+    /// Returns whether this source has missed the transaction of a ref's value, and its version lies in one of `gaps`.
+    fn may_be_written_in_gap(&self, name: &RefName, gaps: &[Writer]) -> bool {
+        let (version, oid) = (self.registers.get_version(name.as_str()), self.get_oid(name.as_str()));
+        let newest_entry = self.iterate_entries(name).next();
+        newest_entry.is_none_or(|(_, entry)| entry.get_new_oid() != Some(oid))
+            && gaps
+                .iter()
+                .any(|gap| matches!(*gap, Writer::Gap(start, end) if start < version && version < end))
     }
 
     /// Returns the refs that undoing whole transactions changes beyond `unreadable`, each with its value otherwise.
@@ -121,7 +140,7 @@ impl Findings {
 
     /// Finds the latest value of a ref that is readable and not undone, and returns it after the writers of the later
     /// values, which are none if that is the current one. A catch-up leaves a gap in the history. A readable ref is not
-    /// reverted across one, because its previous value may lie in it.
+    /// reverted across one that has room for another version, because its previous value may lie in it.
     fn select_value(
         &self,
         name: &RefName,
@@ -154,14 +173,23 @@ impl Findings {
             }
             value = match (change, entries.peek().copied()) {
                 (Some(change), _) => RefValue { oid: change.oid, version: change.version },
-                (None, Some(entry)) if self.is_lost(current_oid) => match entry.get_new_oid() {
-                    Some(oid) => RefValue { oid, version: entry.version + 1 },
-                    None => {
-                        entries.next();
-                        RefValue { oid: entry.oid, version: entry.version }
+                (None, Some(entry)) => {
+                    let earlier_value = match entry.get_new_oid() {
+                        Some(oid) => RefValue { oid, version: entry.version + 1 },
+                        None => {
+                            entries.next();
+                            RefValue { oid: entry.oid, version: entry.version }
+                        }
+                    };
+                    if earlier_value.version + 1 != value.version {
+                        if !self.is_lost(current_oid) {
+                            return (writers, None);
+                        }
+                        writers.push(Writer::Gap(earlier_value.version, value.version));
                     }
-                },
-                (None, _) => return (writers, None),
+                    earlier_value
+                }
+                (None, None) => return (writers, None),
             };
             start_index = writers.len();
         }
@@ -234,11 +262,35 @@ mod tests {
 
     #[test]
     fn reverts_only_an_unreadable_ref_across_a_gap_in_the_history() {
-        let mut findings = build_findings(&[&[("a", 1), ("b", 1)], &[("a", 9), ("b", 2)]]);
+        let mut findings = build_findings(&[&[("a", 1), ("b", 1)], &[("b", 3)], &[("a", 9), ("b", 2)]]);
         findings.history.retain(|(_, entry)| entry.version == 0);
         let values = findings.select_reversions(true).into_values();
         let actual = Vec::from_iter(values.map(|value| value.map(|value| (value.oid, value.version))));
         assert_eq!(actual, [Some((build_oid(1), 1)), None]);
+    }
+
+    #[test]
+    fn reverts_all_refs_of_a_missed_transaction_that_follows_their_last_entries() {
+        let mut findings = build_findings(&[&[("a", 1), ("b", 1)], &[("a", 9), ("b", 2)]]);
+        findings.history.retain(|(_, entry)| entry.version == 0);
+        let values = findings.select_reversions(true).into_values();
+        let actual = Vec::from_iter(values.map(|value| value.map(|value| (value.oid, value.version))));
+        assert_eq!(actual, [Some((build_oid(1), 1)); 2]);
+    }
+
+    #[test]
+    fn lists_a_ref_as_not_revertible_if_a_missed_and_undone_transaction_may_have_written_it() {
+        let mut findings = build_findings(&[
+            &[("a", 1), ("b", 1), ("c", 1)],
+            &[("a", 2), ("b", 2)],
+            &[("a", 9)],
+            &[("d", 1)],
+        ]);
+        findings.history.retain(|(_, entry)| entry.version == 0);
+        let related = findings.select_related_refs(&findings.select_reversions(false));
+        let actual =
+            Vec::from_iter(related.iter().map(|(name, (_, value))| (name.as_str(), value.is_some())));
+        assert_eq!(actual, [("refs/b", false)]);
     }
 
     #[test]

@@ -12,11 +12,13 @@ use refquorum_storage::Storage;
 use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 
+use super::command::RelatedRefsChoice;
 use super::reversion_plans::{KeptValue, ReversionPlan};
 use super::reverted_values::{Findings, RefValue};
 use crate::RelatedRefsAction;
 use crate::membership::MembershipDriver;
 use crate::replica_host::ReplicaHandle;
+use crate::repository::history::erased_values::ERASED_VALUES_NAME;
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::history::entries::{build_key, decode_entry};
 use crate::tables::history::fallback_values::visit_fallback_values;
@@ -45,7 +47,7 @@ pub struct RelatedRef {
     /// `None` if that push has deleted the ref.
     pub oid: Option<String>,
     pub previous_oid: Option<String>,
-    /// `false` if the history lacks the previous value, or if that may break the directory/file rule.
+    /// `false` if the history lacks the previous value or the push, or if the value may break the directory/file rule.
     pub is_revertible: bool,
 }
 
@@ -164,6 +166,10 @@ impl Rpc for CheckRefs {
             let value = value.map(|value| findings.build_kept_value(&reader, &name, value)).transpose()?;
             values.insert(name, value.unwrap_or_default());
         }
+        // A lost value may have shared objects with an erased one, of which only an excluded node has intact copies.
+        if !findings.lost_oids.is_empty() && findings.registers.get_register(ERASED_VALUES_NAME).is_some() {
+            values.insert(RefName::from_trusted(ERASED_VALUES_NAME), KeptValue::default());
+        }
         Ok((report, ReversionPlan { values, lost_oids: findings.lost_oids }))
     }
 }
@@ -195,7 +201,7 @@ impl Findings {
     }
 
     /// Blocks.
-    fn verify_replica(storage: &Storage, handle: &ReplicaHandle) -> io::Result<Self> {
+    pub(crate) fn verify_replica(storage: &Storage, handle: &ReplicaHandle) -> io::Result<Self> {
         let mut roots = handle.lock_replica().collect_vote_oids();
         let findings = Self::load_replica(storage, handle)?;
         roots.extend(findings.registers.iterate_prefix("").filter_map(|(_, register)| register.get_oid()));
@@ -235,13 +241,13 @@ impl Findings {
 
 impl MembershipDriver {
     /// Lists the unreadable refs of the repositories that have no majority and a known damaged object. With
-    /// `should_revert`, the sources then forget those values, unless they have related refs and `related_refs` is
-    /// `None`. Returns `None` if there is no such repository.
+    /// `should_revert`, the sources then forget those values, unless `choice` does not cover their related refs. Returns
+    /// `None` if there is no such repository.
     pub(crate) async fn check_recovery_sources(
         self: &Arc<Self>,
         plan: &RecoveryPlan,
         should_revert: bool,
-        related_refs: Option<RelatedRefsAction>,
+        choice: RelatedRefsChoice,
     ) -> RpcResult<Option<DamageReport>> {
         let (mut report, mut plans) = (DamageReport::default(), BTreeMap::<_, BTreeMap<_, _>>::new());
         let (mut checks, mut pass_count) = (BTreeSet::new(), 0);
@@ -259,7 +265,7 @@ impl MembershipDriver {
                     }
                 }
             }
-            if pass_count > 0 && related_refs.is_none() && !report.related_refs.is_empty() {
+            if pass_count > 0 && choice.check_related_refs(&report.related_refs).is_err() {
                 return Ok(Some(report));
             }
             // The first pass lets each source repair what another one needs from it.
@@ -268,7 +274,8 @@ impl MembershipDriver {
             }
             (report, pass_count) = (DamageReport::default(), pass_count + 1);
             for (node, repository, peers) in checks.iter().cloned() {
-                let request = CheckRefs { repository: repository.clone(), peers, related_refs };
+                let request =
+                    CheckRefs { repository: repository.clone(), peers, related_refs: choice.action };
                 let (source_report, source_plan) = self.call_node(node, request).await?;
                 report.unreadable_refs.extend(source_report.unreadable_refs);
                 report.related_refs.extend(source_report.related_refs);

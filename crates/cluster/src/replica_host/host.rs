@@ -174,10 +174,18 @@ impl Host for NodeHost {
         self.truncation_count.get_count()
     }
 
-    /// The time follows the horizon even if the clocks go back.
-    fn get_accept_time(&self, truncation_count: u128) -> Option<AcceptTime> {
-        let time = self.context.estimate_cluster_time().duration_since(SystemTime::UNIX_EPOCH);
-        let unix_time = time.unwrap_or_default().max(self.history_horizon.get_unix_time());
+    /// The time follows the horizon even if the clocks go back. Cluster version 6 deletes by this time, so it does not
+    /// keep that of a vote, whose transaction may commit only now.
+    fn get_accept_time(&self, truncation_count: u128, voted_time: Option<AcceptTime>) -> Option<AcceptTime> {
+        let time = match voted_time.filter(|_| self.context.uses_running_time()) {
+            Some(time) => time.unix_time,
+            None => self
+                .context
+                .estimate_cluster_time()
+                .duration_since(SystemTime::UNIX_EPOCH)
+                .unwrap_or_default(),
+        };
+        let unix_time = time.max(self.history_horizon.get_unix_time());
         Some(AcceptTime { truncation_count, unix_time })
     }
 

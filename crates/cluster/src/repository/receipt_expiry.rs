@@ -41,7 +41,8 @@ impl Repositories {
             let mut overdue_registers = Vec::new();
             for (name, value) in registers {
                 if overdue_registers.len() < MAX_REGISTER_COUNT
-                    && read_start_time(&storage, &id, &name, &value)?.compute_age(now) >= RECEIPT_RETENTION
+                    && read_start_time(&storage, &id, &name, &value, now)?.compute_age(now)
+                        >= RECEIPT_RETENTION
                 {
                     overdue_registers.push((name, value));
                 }

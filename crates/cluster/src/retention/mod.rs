@@ -1,5 +1,6 @@
 //! Measures the ages after which replaced values, deleted repositories and receipts expire. See `docs/history.md`.
 
+pub(crate) mod name_checks;
 pub(crate) mod rules;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -36,8 +37,8 @@ pub(crate) struct RunningClock {
 }
 
 impl RunningClock {
-    pub fn load_stored(storage: &Storage) -> io::Result<Self> {
-        let origin = read_metadata(storage, RUNNING_TIME_KEY)?.map(|time| (time, Instant::now()));
+    pub fn load_stored(storage: &Storage, now: Instant) -> io::Result<Self> {
+        let origin = read_metadata(storage, RUNNING_TIME_KEY)?.map(|time| (time, now));
         Ok(Self { origin: origin.map(OnceLock::from).unwrap_or_default(), next_interval_index: 0.into() })
     }
 }
@@ -54,8 +55,9 @@ impl NodeContext {
             return RunningTime::default();
         }
         let RunningClock { origin, next_interval_index } = &self.running_clock;
-        let (start_time, started_at) = origin.get_or_init(|| (RunningTime::default(), Instant::now()));
-        let elapsed = started_at.elapsed();
+        let instant = self.environment.get_monotonic_time();
+        let (start_time, started_at) = origin.get_or_init(|| (RunningTime::default(), instant));
+        let elapsed = instant - *started_at;
         let (now, index) =
             (start_time.add_duration(elapsed), (elapsed.as_millis() / MIN_LOG_INTERVAL.as_millis()) as u64);
         if next_interval_index.load(Ordering::Relaxed) <= index
@@ -86,7 +88,11 @@ impl NodeContext {
     /// Logs the running time of an idle node.
     async fn log_idle_running_time(self: &Arc<Self>, _: &mut Job) -> JobResult {
         self.log_running_time();
-        let elapsed = self.running_clock.origin.get().map(|(_, started_at)| started_at.elapsed());
+        let elapsed = self
+            .running_clock
+            .origin
+            .get()
+            .map(|(_, started_at)| self.environment.get_monotonic_time() - *started_at);
         Ok(NextStep::After(elapsed.unwrap_or_default().clamp(MIN_LOG_INTERVAL, MAX_LOG_INTERVAL)))
     }
 }

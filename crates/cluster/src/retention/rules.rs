@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct RunningTime(i64);
 
 impl RunningTime {
+    pub const MAX: Self = Self(i64::MAX);
+
     pub fn add_duration(self, duration: Duration) -> Self {
         Self(self.0.saturating_add(duration.as_nanos().try_into().unwrap_or(i64::MAX)))
     }
@@ -27,10 +29,16 @@ impl RunningTime {
     }
 }
 
-/// Returns the start of the age of a row that a replica has and also copies. The lowest age counts, so that a copy does
-/// not multiply the observation of a source whose monotonic clock is fast.
-pub(crate) fn merge_start_times(local: Option<RunningTime>, copied: RunningTime) -> RunningTime {
-    local.map_or(copied, |local| local.max(copied))
+/// Returns the start of the age of a row after a seat copy. `copied` has the start on each source that has the row.
+///
+/// Two sources can have fast monotonic clocks, so an age exceeds the `local` one, or 0, only if three have observed it.
+pub(crate) fn merge_start_times(
+    local: Option<RunningTime>,
+    copied: &[RunningTime],
+    now: RunningTime,
+) -> RunningTime {
+    let own_time = local.or((copied.len() < QUORUM_SIZE).then_some(now));
+    copied.iter().copied().chain(own_time).max().unwrap_or(now)
 }
 
 /// What one voter knows of a row.
@@ -41,6 +49,8 @@ pub(crate) enum Observation {
     Absent,
     /// The voter may still record the row.
     Unknown,
+    /// The voter has an archived horizon that truncates the row. Needs cluster version 8.
+    Truncated,
 }
 
 /// The observations of one row, each from another voter.
@@ -62,7 +72,7 @@ impl Observations {
     fn iterate_ages(&self) -> impl Iterator<Item = Duration> {
         self.0.iter().filter_map(|observation| match observation {
             Observation::Age(age) => Some(*age),
-            Observation::Absent | Observation::Unknown => None,
+            Observation::Absent | Observation::Unknown | Observation::Truncated => None,
         })
     }
 
@@ -77,16 +87,23 @@ impl Observations {
         self.get_proven_age() >= Some(retention)
     }
 
-    /// Returns whether three voters lack the row. Any three include a holder of each retained row, so a holder has
-    /// deleted it after a proof, or its transaction has failed.
+    /// Returns whether three voters lack the row, or one knows of its truncation. Any three include a holder of each
+    /// retained row, so a holder has deleted it after a proof, or its transaction has failed.
     pub fn is_orphaned(&self) -> bool {
-        self.0.iter().filter(|observation| **observation == Observation::Absent).count() >= QUORUM_SIZE
+        self.is_truncated()
+            || self.0.iter().filter(|observation| **observation == Observation::Absent).count() >= QUORUM_SIZE
+    }
+
+    fn is_truncated(&self) -> bool {
+        self.0.contains(&Observation::Truncated)
     }
 
     /// Returns whether a replica may delete the row, for which it has observed `own_age`. A row without `had_majority`
     /// was recorded outside a transaction, so its absence elsewhere proves nothing.
     pub fn allows_deletion(&self, own_age: Duration, had_majority: bool, retention: Duration) -> bool {
-        self.has_proven_age(retention) || (self.is_orphaned() && (had_majority || own_age >= retention))
+        self.has_proven_age(retention)
+            || self.is_truncated()
+            || (self.is_orphaned() && (had_majority || own_age >= retention))
     }
 
     /// `is_dated_older` follows from times of day, and can therefore only prevent the success of a truncation.
@@ -97,7 +114,7 @@ impl Observations {
         retention: Duration,
     ) -> TruncationDecision {
         let age = match self.is_orphaned() {
-            true if had_majority => return TruncationDecision::Skip,
+            true if had_majority || self.is_truncated() => return TruncationDecision::Skip,
             true => self.iterate_ages().min(),
             false => self.get_proven_age(),
         };

@@ -74,17 +74,18 @@ struct Model {
 }
 
 impl Model {
-    /// Up to two seats have fast monotonic clocks or have missed the change. With more of both together, a copy could
-    /// have a fast clock as its only source of the age.
+    /// Up to two seats have fast monotonic clocks, and up to two have missed the change.
     fn new(seed: u64) -> Self {
         let (mut generator, mut replicas) = (StdRng::seed_from_u64(seed), [Replica::default(); SEAT_COUNT]);
         for (index, replica) in replicas.iter_mut().enumerate() {
             replica.now = replica.now.add_duration(RETENTION * generator.random_range(0..5));
             replica.disk.has_vote = index < QUORUM_SIZE || generator.random();
-            replica.clock_rate = if index < QUORUM_SIZE || generator.random() { 1 } else { 1000 };
             replica.backup = replica.disk;
         }
         replicas.shuffle(&mut generator);
+        for (index, replica) in (0..).zip(&mut replicas) {
+            replica.clock_rate = if index < seed % 3 { 1000 } else { 1 };
+        }
         Self { replicas, true_age: Duration::ZERO, generator }
     }
 
@@ -106,13 +107,15 @@ impl Model {
     fn copy_seat(&mut self, index: usize) {
         let mut sources: Vec<_> = (0..SEAT_COUNT).filter(|source| *source != index).collect();
         sources.shuffle(&mut self.generator);
+        let (now, mut start_times) = (self.replicas[index].now, Vec::new());
         for &source in &sources[..QUORUM_SIZE] {
             self.apply_vote(source);
-            let (source, receiver) = (self.replicas[source], &mut self.replicas[index]);
-            if let Some(time) = source.disk.observed_at {
-                let time = time.convert_time(source.now, receiver.now);
-                receiver.disk.observed_at = Some(merge_start_times(receiver.disk.observed_at, time));
-            }
+            let source = self.replicas[source];
+            start_times.extend(source.disk.observed_at.map(|time| time.convert_time(source.now, now)));
+        }
+        let observed_at = &mut self.replicas[index].disk.observed_at;
+        if !start_times.is_empty() {
+            *observed_at = Some(merge_start_times(*observed_at, &start_times, now));
         }
     }
 
@@ -189,9 +192,10 @@ fn keeps_three_holders_for_the_true_retention_and_then_deletes_the_row() {
 }
 
 #[test]
-fn continuous_disk_replacements_do_not_delay_the_expiry() {
+fn continuous_disk_replacements_do_not_delay_the_expiry_of_a_row_on_all_seats() {
     for seed in 0..SEED_COUNT {
         let mut model = Model::new(seed);
+        model.replicas.iter_mut().for_each(|replica| replica.disk.has_vote = true);
         (0..SEAT_COUNT).for_each(|index| model.apply_vote(index));
         for step_index in 0..20 {
             model.advance_time(RETENTION / 20);

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::excluded_data::{BundleRefs, list_values};
 use crate::membership::MembershipDriver;
+use crate::recovery::reverted_values::Findings;
 use crate::repository::history::erased_values::{hash_value, list_erased_values};
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::erasure_counts::read_collected_count;
@@ -21,18 +22,19 @@ use crate::tables::registers::horizon::Horizon;
 const PAGE_LENGTH: usize = 4096;
 
 /// Asks for the receiver's erasure count, and for each name, version and oid whether an erasure has removed that
-/// value and the receiver has the objects of its successor. Needs cluster version 7.
+/// value, and the receiver has its successor and can read all values of the repository. Needs cluster version 7.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FindErasedValues(RepositoryId, Vec<(RefName, u64, ObjectId)>);
 
 impl Rpc for FindErasedValues {
     const PATH: &'static str = "/find-erased-values";
-    const TIMEOUT: Duration = Duration::from_mins(2);
+    const TIMEOUT: Duration = Duration::from_hours(2);
     type Service = MembershipDriver;
     type Response = (u64, Vec<bool>);
 
     async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Self::Response> {
         let (Self(repository, values), reader) = (self, driver.clone());
+        let handle = driver.replicas.open_replica(&repository).await?;
         let find_values = move || {
             let mut registers = Registers::default();
             registers.merge_registers(reader.read_seat_copy(&repository)?.registers);
@@ -43,10 +45,14 @@ impl Rpc for FindErasedValues {
             erased_values.retain(|value| value.successor.is_none_or(|oid| !pin.get_missing().contains(&oid)));
             let hashes = BTreeSet::from_iter(erased_values.iter().map(|value| value.hash));
             let is_erased = |(name, version, oid)| hashes.contains(&hash_value(&name, version, oid));
-            Ok((
-                Horizon::from_registers(&registers).erasure_count,
-                values.into_iter().map(is_erased).collect(),
-            ))
+            let mut results = Vec::from_iter(values.into_iter().map(is_erased));
+            // The same applies to the objects that an erased value shares with an unreadable one.
+            if results.contains(&true)
+                && !Findings::verify_replica(&reader.context.storage, &handle)?.lost_oids.is_empty()
+            {
+                results.fill(false);
+            }
+            Ok((Horizon::from_registers(&registers).erasure_count, results))
         };
         driver.context.run_blocking(find_values).await
     }

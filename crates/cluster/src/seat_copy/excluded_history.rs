@@ -33,7 +33,7 @@ impl Rpc for FindKnownEntries {
             let is_known = |(name, entry): (RefName, HistoryEntry)| {
                 // A version can have an entry of version 0.1.0 beside a later one.
                 let own_entries = scan_entries(&storage, &repository, &name, entry.version + 1, 2)?;
-                Ok(truncations.is_truncated(&name, &entry)
+                Ok(truncations.has_truncated_entry(&storage, &repository, &name, &entry)?
                     || own_entries.iter().any(|own| own.oid == entry.oid))
             };
             entries.into_iter().map(is_known).collect::<io::Result<_>>()

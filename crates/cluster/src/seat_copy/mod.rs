@@ -8,6 +8,7 @@ pub(crate) mod excluded_history;
 pub(crate) mod export;
 pub(crate) mod import;
 pub(crate) mod removed_groups;
+mod row_reader;
 pub(crate) mod seats;
 pub(crate) mod table_copy;
 pub(crate) mod version_6;

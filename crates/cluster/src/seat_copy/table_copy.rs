@@ -1,6 +1,6 @@
 //! Copies the rows of the derived tables from all sources with a seat, so that three seats keep holding each row.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +12,7 @@ use refquorum_types::{NodeId, ObjectId};
 use serde::{Deserialize, Serialize};
 
 use super::import::list_haves;
+use super::row_reader::{CopiedRow, ResponseTime, RowReader, take_batch};
 use crate::membership::MembershipDriver;
 use crate::object_transfer::fetch::Purpose;
 use crate::replica_host::ReplicaHandle;
@@ -19,12 +20,11 @@ use crate::retention::RunningTime;
 use crate::retention::rules::merge_start_times;
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::registers::version_horizon::Truncations;
-use crate::tables::{Row, RowRange, RowSummary, TABLES, find_table};
+use crate::tables::{CopyDestination, Row, RowRange, RowSummary, TABLES, Table, find_table};
 
 /// The objects of one response are fetched together, so a larger one has more parallel packs.
 pub(super) const MAX_SCANNED_ROW_COUNT: usize = 32_768;
 const MAX_ROWS_PER_RECORD: usize = 4096;
-const MAX_RANGE_COUNT: usize = 1024;
 /// The ages of a row differ slightly between all sources. A copy writes the row again only for a larger difference.
 const MAX_IGNORED_AGE_DIFFERENCE: Duration = Duration::from_secs(1);
 
@@ -101,38 +101,59 @@ impl MembershipDriver {
         repositories: &[HandleSnapshots<'_>],
         is_incremental: bool,
     ) -> RpcResult<()> {
-        let (context, mut all_ranges) = (&self.context, VecDeque::new());
+        let (horizon_archive, other_tables) = TABLES.split_at(1);
+        for tables in [horizon_archive, other_tables] {
+            self.copy_rows(tables, sources, repositories, is_incremental).await?;
+        }
+        Ok(())
+    }
+
+    async fn copy_rows(
+        self: &Arc<Self>,
+        tables: &[Table],
+        sources: &[Source],
+        repositories: &[HandleSnapshots<'_>],
+        is_incremental: bool,
+    ) -> RpcResult<()> {
+        let (context, mut ranges) = (&self.context, Vec::new());
         let repositories: BTreeMap<_, _> =
             repositories.iter().map(|snapshots| (&snapshots.0.id, *snapshots)).collect();
-        for table in TABLES {
+        for table in tables {
             for snapshots in repositories.values() {
-                all_ranges.extend(table.list_ranges((&**snapshots.0, snapshots.1), is_incremental, context));
+                ranges.extend(table.list_ranges((&**snapshots.0, snapshots.1), is_incremental, context));
             }
         }
         for (index, &source) in sources.iter().enumerate() {
-            let mut voted_pages = Vec::new();
+            let (now, mut voted_pages) = (context.get_running_time(), Vec::new());
             for &snapshots in repositories.values() {
-                let rows = TABLES.map(|table| {
-                    table.list_voted_rows(&snapshots.1[index], (&**snapshots.0, snapshots.1), context)
-                });
-                voted_pages.push((snapshots, rows.concat()));
+                let mut rows = Vec::new();
+                for table in tables {
+                    let voted_rows =
+                        table.list_voted_rows(&snapshots.1[index], (&**snapshots.0, snapshots.1), context)?;
+                    rows.extend(voted_rows.into_iter().map(|row| CopiedRow { row, start_times: vec![now] }));
+                }
+                voted_pages.push((snapshots, rows));
             }
-            self.store_pages(source, voted_pages, None).await?;
-            let mut ranges = all_ranges.clone();
-            while !ranges.is_empty() {
-                let requested = ranges.iter().take(MAX_RANGE_COUNT).cloned().collect();
-                let (ExportedRows { pages, rest }, source_time) =
-                    self.request_rows(source, requested).await?;
-                if pages.is_empty() {
-                    break;
+            self.store_pages(source, voted_pages).await?;
+        }
+        let mut readers = Vec::from_iter(sources.iter().map(|_| RowReader::default()));
+        while !readers.iter().all(|reader| reader.is_finished(ranges.len())) {
+            for (reader, &source) in readers.iter_mut().zip(sources) {
+                if let Some(requested) = reader.list_next_ranges(&ranges) {
+                    let (response, source_time) = self.request_rows(source, requested).await?;
+                    let time = ResponseTime { source_time, local_time: context.get_running_time() };
+                    reader.add_response(response, time, ranges.len());
                 }
-                let mut merged_pages = BTreeMap::<_, Vec<Row>>::new();
-                for (range, rows) in ranges.drain(..pages.len()).zip(pages) {
-                    merged_pages.entry(range.repository).or_default().extend(rows);
+            }
+            let batch;
+            (batch, readers) = context.run_blocking(move || (take_batch(&mut readers), readers)).await;
+            for (rows, &source) in batch?.into_iter().zip(sources) {
+                let mut pages = BTreeMap::<_, Vec<_>>::new();
+                for (range_index, row) in rows {
+                    pages.entry(&ranges[range_index].repository).or_default().push(row);
                 }
-                rest.into_iter().for_each(|rest| ranges.push_front(rest));
-                let pages = merged_pages.into_iter().map(|(id, rows)| (repositories[&id], rows)).collect();
-                self.store_pages(source, pages, source_time).await?;
+                let pages = pages.into_iter().map(|(id, rows)| (repositories[id], rows)).collect();
+                self.store_pages(source, pages).await?;
             }
         }
         Ok(())
@@ -152,19 +173,15 @@ impl MembershipDriver {
         Ok((rows, Some(source_time)))
     }
 
-    /// Without `source_time`, the rows start at age 0.
     async fn store_pages(
         self: &Arc<Self>,
         source: Source,
-        pages: Vec<(HandleSnapshots<'_>, Vec<Row>)>,
-        source_time: Option<RunningTime>,
+        pages: Vec<(HandleSnapshots<'_>, Vec<CopiedRow>)>,
     ) -> RpcResult<()> {
-        let (now, mut pins) = (self.context.get_running_time(), Vec::new());
-        let convert_time =
-            move |time: RunningTime| source_time.map_or(now, |source_now| time.convert_time(source_now, now));
+        let mut pins = Vec::new();
         for (snapshots, rows) in pages {
             if !rows.is_empty() {
-                let rows = self.select_new_rows(snapshots, rows, convert_time).await?;
+                let rows = self.select_new_rows(snapshots, rows).await?;
                 pins.extend(self.store_rows(source, snapshots, rows).await?);
             }
         }
@@ -179,26 +196,28 @@ impl MembershipDriver {
     async fn select_new_rows(
         &self,
         snapshots: HandleSnapshots<'_>,
-        rows: Vec<Row>,
-        convert_time: impl Fn(RunningTime) -> RunningTime + Send + 'static,
+        rows: Vec<CopiedRow>,
     ) -> io::Result<Vec<(Row, RowSummary)>> {
         let (storage, repository) = (self.context.storage.clone(), snapshots.0.id.clone());
         let truncations = Truncations::from_snapshots((&**snapshots.0, snapshots.1))?;
+        let now = self.context.get_running_time();
         let select_rows = move || {
+            let destination =
+                CopyDestination { storage: &storage, repository: &repository, truncations: &truncations };
             let mut new_rows = Vec::new();
-            for row in rows {
+            for CopiedRow { row, start_times } in rows {
                 let table = find_table(&row.0)?;
                 let Some(row) = table.redact_copied_row(&storage, row)? else { continue };
                 let local = storage.get_state(&repository, &row.0)?.map(|value| (row.0.clone(), value));
                 let local_summary = local.as_ref().map(|local| table.summarize_row(local)).transpose()?;
-                let (summary, local_time) =
-                    (table.summarize_row(&row)?, local_summary.as_ref().map(|local| local.observed_at));
-                let observed_at = merge_start_times(local_time, convert_time(summary.observed_at));
-                if table.prefers_copied_row(&row, local.as_ref(), &truncations)? {
+                let local_time = local_summary.as_ref().map(|local| local.observed_at);
+                let observed_at = merge_start_times(local_time, &start_times, now);
+                if let Some(row) = table.merge_copied_row(row, local.as_ref(), &destination)? {
+                    let summary = table.summarize_row(&row)?;
                     new_rows.push((row, RowSummary { observed_at, ..summary }));
                 } else if let Some((local, summary)) = local.zip(local_summary)
                     && summary.observed_at.compute_age(observed_at) > MAX_IGNORED_AGE_DIFFERENCE
-                    && table.prefers_copied_row(&local, None, &truncations)?
+                    && let Some(local) = table.merge_copied_row(local, None, &destination)?
                 {
                     new_rows.push((local, RowSummary { observed_at, ..summary }));
                 }

@@ -29,8 +29,11 @@ pub(crate) fn read_expiry_time(
         return version_6::read_expiry_time(context, repository);
     }
     let root = read_stored_value(&context.storage, repository, &ROOT_NAME)?.filter(is_retained_root);
-    let start_time =
-        root.map(|root| read_start_time(&context.storage, repository, &ROOT_NAME, &root)).transpose()?;
+    let start_time = root
+        .map(|root| {
+            read_start_time(&context.storage, repository, &ROOT_NAME, &root, context.get_running_time())
+        })
+        .transpose()?;
     Ok(start_time.map(|start_time| context.compute_expiry_time(start_time)))
 }
 

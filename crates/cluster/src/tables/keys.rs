@@ -5,6 +5,8 @@ pub(crate) const REPLICA_STATE_PREFIX: u8 = b's';
 pub(crate) const HISTORY_PREFIX: &[u8] = b"h";
 /// Precedes the key that the value would have in the history.
 pub(crate) const FALLBACK_VALUE_PREFIX: &[u8] = b"f";
+/// The horizons of the refs that the register of the version horizon has dropped.
+pub(crate) const HORIZON_ARCHIVE_PREFIX: &[u8] = b"t";
 /// The archived receipts, ordered by register and version.
 pub(crate) const RECEIPT_ENTRY_PREFIX: &[u8] = b"ke";
 /// A second copy of each archived receipt, ordered by request digest.
@@ -36,6 +38,7 @@ mod tests {
             &[REPLICA_STATE_PREFIX],
             HISTORY_PREFIX,
             FALLBACK_VALUE_PREFIX,
+            HORIZON_ARCHIVE_PREFIX,
             RECEIPT_ENTRY_PREFIX,
             RECEIPT_INDEX_PREFIX,
             EVENT_PREFIX,

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use self::events::recorder::EventRecorder;
 use self::events::table::EventTable;
+use self::history::horizon_archive::HorizonArchiveTable;
 use self::history::table::HistoryTable;
 use self::receipt_archive::ReceiptTable;
 use self::register_ages::RegisterAgeTable;
@@ -34,7 +35,9 @@ const MIN_SCAN_LENGTH: usize = 8;
 
 pub(crate) type Table = &'static dyn DerivedTable;
 
-pub(crate) const TABLES: [Table; 4] = [&HistoryTable, &ReceiptTable, &RegisterAgeTable, &EventTable];
+/// A seat copy completes the first table before the others, because it truncates their rows.
+pub(crate) const TABLES: [Table; 5] =
+    [&HorizonArchiveTable, &HistoryTable, &ReceiptTable, &RegisterAgeTable, &EventTable];
 
 /// A state key and its value.
 pub(crate) type Row = (Vec<u8>, Vec<u8>);
@@ -94,14 +97,14 @@ pub(crate) trait DerivedTable: Sync {
         context: &NodeContext,
     ) -> Vec<RowRange>;
 
-    /// Returns the rows that the source of `copy` will record for its votes once it has caught up.
+    /// Returns the rows that the source of `copy` will record for its registers and votes once it has caught up.
     fn list_voted_rows(
         &self,
         _copy: &SeatCopy,
         _snapshots: Snapshots<'_>,
         _context: &NodeContext,
-    ) -> Vec<Row> {
-        Vec::new()
+    ) -> io::Result<Vec<Row>> {
+        Ok(Vec::new())
     }
 
     /// Returns the rows of `range` that a source finds by reading up to `budget` rows, which it subtracts. Blocks.
@@ -114,15 +117,22 @@ pub(crate) trait DerivedTable: Sync {
         Ok(Some(row))
     }
 
-    /// Returns whether a seat copy stores `copied`, given the `local` row with the same key.
-    fn prefers_copied_row(
+    /// Returns the row that a seat copy stores for `copied`, or `None` to keep the `local` one with that key. Blocks.
+    fn merge_copied_row(
         &self,
-        _copied: &Row,
+        copied: Row,
         local: Option<&Row>,
-        _truncations: &Truncations,
-    ) -> io::Result<bool> {
-        Ok(local.is_none())
+        _destination: &CopyDestination<'_>,
+    ) -> io::Result<Option<Row>> {
+        Ok(local.is_none().then_some(copied))
     }
+}
+
+pub(crate) struct CopyDestination<'a> {
+    pub storage: &'a Storage,
+    pub repository: &'a RepositoryId,
+    /// Those of the registers after the import.
+    pub truncations: &'a Truncations,
 }
 
 /// Returns the table of a key, or of a key prefix that a peer has sent.

@@ -22,6 +22,7 @@ use super::{
 };
 use crate::NodeContext;
 use crate::encoding::{decode_value, encode_value};
+use crate::retention::name_checks::exclude_name_checks;
 use crate::retention::{Observation, RunningTime};
 
 pub(crate) const COPIED_SUFFIX: u8 = 0;
@@ -49,14 +50,17 @@ pub(crate) fn decode_key(key: &[u8]) -> io::Result<(RefName, &[u8])> {
 }
 
 /// Returns when this replica has stored `value`, provided that the indexed register has it before and after the call.
+/// For a deletion, the result is later by the time up to `now` in which undeletions were refused.
 pub(crate) fn read_start_time(
     storage: &Storage,
     repository: &RepositoryId,
     name: &RefName,
     value: &Value,
+    now: RunningTime,
 ) -> io::Result<RunningTime> {
     let rows = storage.scan_state(repository, &build_key_prefix(name, value), None, 1)?;
-    rows.first().map_or(Ok(RunningTime::default()), |(_, time)| decode_value(time))
+    let start_time = rows.first().map_or(Ok(RunningTime::default()), |(_, time)| decode_value(time))?;
+    if *name == *ROOT_NAME { exclude_name_checks(storage, start_time, now) } else { Ok(start_time) }
 }
 
 impl DerivedTable for RegisterAgeTable {
@@ -103,7 +107,8 @@ impl DerivedTable for RegisterAgeTable {
 
     fn observe_row(&self, replica: &ReplicaView<'_>, (key, _): &Row) -> io::Result<Observation> {
         let (name, key_prefix) = decode_key(key)?;
-        let start_time = read_current_start_time(replica.storage, replica.repository, &name, key_prefix)?;
+        let start_time =
+            read_current_start_time(replica.storage, replica.repository, &name, key_prefix, replica.now)?;
         Ok(start_time.map_or(Observation::Unknown, |time| Observation::Age(time.compute_age(replica.now))))
     }
 
@@ -125,7 +130,9 @@ impl DerivedTable for RegisterAgeTable {
     /// A range is the key of one copied row. The source derives it, because it may have another row or none.
     fn scan_rows(&self, storage: &Storage, range: RowRange, _budget: &mut usize) -> io::Result<RowPage> {
         let (name, key_prefix) = decode_key(&range.prefix)?;
-        let start_time = read_current_start_time(storage, &range.repository, &name, key_prefix)?;
+        // During a check of the names, a deletion is exported with the age 0.
+        let start_time =
+            read_current_start_time(storage, &range.repository, &name, key_prefix, RunningTime::MAX)?;
         Ok((Vec::from_iter(start_time.map(|time| (range.prefix, encode_value(&time)))), None))
     }
 }
@@ -136,12 +143,13 @@ pub(crate) fn read_current_start_time(
     repository: &RepositoryId,
     name: &RefName,
     key_prefix: &[u8],
+    now: RunningTime,
 ) -> io::Result<Option<RunningTime>> {
     let value = read_stored_value(storage, repository, name)?;
     let Some(value) = value.filter(|value| build_key_prefix(name, value) == key_prefix) else {
         return Ok(None);
     };
-    let start_time = read_start_time(storage, repository, name, &value)?;
+    let start_time = read_start_time(storage, repository, name, &value, now)?;
     // A concurrent change of the register deletes its rows.
     Ok((read_stored_value(storage, repository, name)? == Some(value)).then_some(start_time))
 }

@@ -16,7 +16,10 @@ impl Simulation {
     pub(super) async fn run_recovery(&self, coordinator: &str, lost_names: &'static [&str]) {
         let recovery = run_command(self.get_machine(coordinator), async |cluster| {
             let lost_names: Vec<_> = lost_names.iter().map(ToString::to_string).collect();
-            cluster.membership.recover_groups(Credential::for_node(), &lost_names, true, None).await
+            cluster
+                .membership
+                .recover_groups(Credential::for_node(), &lost_names, true, Default::default())
+                .await
         });
         assert!(recovery.await.unwrap().map_version.is_some());
     }

@@ -48,6 +48,9 @@ struct RecoveryRequest {
     /// `keep` or `revert`. Required with `accept_data_loss` if the report has `related_refs`.
     #[schema(value_type = Option<String>)]
     related_refs: Option<refquorum_cluster::RelatedRefsAction>,
+    /// Lets `revert` keep the `related_refs` without `is_revertible`, which can leave a part of an atomic push.
+    #[serde(default)]
+    keep_unrevertible_refs: bool,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -211,7 +214,10 @@ pub(crate) async fn recover_groups(call: &Call<'_>) -> Result<Response> {
                 call.credential,
                 &request.lost_nodes,
                 request.accept_data_loss,
-                request.related_refs,
+                refquorum_cluster::RelatedRefsChoice {
+                    action: request.related_refs,
+                    keeps_unrevertible_refs: request.keep_unrevertible_refs,
+                },
             )
             .await?;
         Ok(build_json_response(StatusCode::OK, &report))

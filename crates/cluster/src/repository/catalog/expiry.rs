@@ -31,6 +31,8 @@ impl Repositories {
         let Some(record @ RootRecord { entry, .. }) = root.value.get_retained_record() else {
             return Ok(false);
         };
+        // Until then, no undeletion can precede the expiry.
+        self.confirm_name_check().await?;
         let is_expired = if self.context.uses_running_time() {
             let registers =
                 root.bytes.iter().map(|data| (ROOT_NAME.clone(), Value::Data(data.clone()))).collect();

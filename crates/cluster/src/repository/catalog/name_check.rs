@@ -47,14 +47,17 @@ fn build_unchecked_error() -> Error {
 }
 
 impl Repositories {
+    pub(super) fn has_confirmed_name_check(&self, recovery_epoch: Epoch) -> Result<bool> {
+        Ok(self.context.storage.get_metadata(CONFIRMED_EPOCH_KEY)? == Some(encode_value(&recovery_epoch)))
+    }
+
     /// Returns the latest recovery epoch, or fails unless a majority of every group has checked its names under it.
     pub(super) async fn confirm_name_check(self: &Arc<Self>) -> Result<Option<Epoch>> {
         let Some(recovery_epoch) = self.context.membership.get_recovery_epoch() else { return Ok(None) };
-        let (storage, value) = (&self.context.storage, encode_value(&recovery_epoch));
-        if storage.get_metadata(CONFIRMED_EPOCH_KEY)?.as_ref() != Some(&value) {
+        if !self.has_confirmed_name_check(recovery_epoch)? {
             let request = ListCheckedGroups { recovery_epoch };
             self.query_all_groups(request).await.map_err(|_| build_unchecked_error())?;
-            storage.put_metadata(CONFIRMED_EPOCH_KEY, Some(&value));
+            self.context.storage.put_metadata(CONFIRMED_EPOCH_KEY, Some(&encode_value(&recovery_epoch)));
         }
         Ok(Some(recovery_epoch))
     }

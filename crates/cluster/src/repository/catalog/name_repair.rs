@@ -115,15 +115,19 @@ impl Repositories {
         let (checked_revision, progress) = &mut job.state;
         let mut delay = POLL_INTERVAL.end;
         let view = self.context.membership.get_view();
-        if view.recovery_epoch.is_some() && *checked_revision != Some(view.revision) {
+        if let Some(recovery_epoch) = view.recovery_epoch
+            && *checked_revision != Some(view.revision)
+        {
             delay = self.context.create_generator().random_range(POLL_INTERVAL);
             let check_names = async {
+                self.context.record_name_check(!self.has_confirmed_name_check(recovery_epoch)?).await?;
                 self.repair_groups(&view, progress).await?;
                 // Afterwards, a purge or undeletion through this node does not depend on unrelated groups.
-                self.confirm_name_check().await
+                self.confirm_name_check().await?;
+                Result::<()>::Ok(self.context.record_name_check(false).await?)
             };
             match check_names.await {
-                Ok(_) => job.state = (Some(view.revision), Progress::default()),
+                Ok(()) => job.state = (Some(view.revision), Progress::default()),
                 Err(error) => {
                     job.count_failure();
                     tracing::info!(%error, "cannot check the names of all repositories yet");

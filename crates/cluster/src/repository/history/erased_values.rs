@@ -22,7 +22,7 @@ use crate::tables::history::entries::{decode_name, visit_entries};
 use crate::{ConfirmedRepository, Result};
 
 /// The value is a list of [`ErasedValue`], newest first. Needs cluster version 7.
-const ERASED_VALUES_NAME: &str = "refs/.erased-values";
+pub(crate) const ERASED_VALUES_NAME: &str = "refs/.erased-values";
 /// Keeps a write of the register below the size of a large transaction.
 const MAX_VALUE_COUNT: usize = 512;
 /// Bounds the memory of an erasure.

@@ -114,8 +114,16 @@ impl ListEntries {
             let entry = HistoryEntry::new(value.version, value.oid, value.cause, time).apply_context(context);
             entries.insert(0, HistoryEntry { actor: value.actor, ..entry });
         }
-        let Truncations { horizon, versions } = Truncations::from_registers(&handle.get_registers())?;
-        Ok(EntryPage { entries, start_version, horizon, ref_horizon: versions.get_ref_horizon(&self.name) })
+        let (registers, last_position) = replicas
+            .call_replica(handle, 0, |replica| (replica.get_registers().clone(), replica.get_last_position()))
+            .await;
+        let truncations = Truncations::from_registers(&registers)?;
+        if truncations.versions.truncation_id.is_some() {
+            context.storage.wait_until_indexed(last_position).await;
+        }
+        let archived_horizon = truncations.read_archived_horizon(&context.storage, &handle.id, &self.name)?;
+        let ref_horizon = truncations.versions.get_ref_horizon(&self.name).max(archived_horizon);
+        Ok(EntryPage { entries, start_version, horizon: truncations.horizon, ref_horizon })
     }
 }
 
@@ -143,7 +151,7 @@ impl EntryPage {
         exact_entries.map(|entry| entry.version).eq((self.start_version..end_version).rev())
     }
 
-    /// Returns the untruncated entry with the highest priority of each version, in the range that all `pages` cover.
+    /// Merges the untruncated entries of each version, in the range that all `pages` cover.
     /// A version of a divergence has one for each side.
     fn merge_pages(pages: Vec<Self>, horizon: Horizon) -> Self {
         let start_version = pages.iter().map(|page| page.start_version).max().unwrap_or(0);
@@ -159,6 +167,8 @@ impl EntryPage {
             let mut same_version = merged.iter().rev().take_while(|other| other.version == entry.version);
             if same_version.all(|other| other.contradicts_entry(&entry)) {
                 merged.push(entry);
+            } else if let Some(last) = merged.pop() {
+                merged.push(last.merge_entry(entry));
             }
         }
         merged.chunk_by_mut(|left, right| left.version == right.version).for_each(<[_]>::reverse);
@@ -166,11 +176,12 @@ impl EntryPage {
     }
 }
 
-/// Sets the `new_oid` of each of `entries`, newest first, that has only a vote, if the next known value is the one of
-/// that vote or has the next version. `next` is the version and value that follow them, and afterwards the oldest entry's.
+/// Sets the `new_oid` of each of `entries`, newest first, that has only votes, if the next known value is the one of
+/// such a vote or has the next version. `next` is the version and value that follow them, and afterwards the oldest entry's.
 fn confirm_successors(entries: &mut [HistoryEntry], next: &mut (u64, Option<ObjectId>)) {
     for entry in entries {
         let (next_version, next_oid) = std::mem::replace(next, (entry.version, entry.oid));
+        entry.select_vote(next_oid);
         if entry.voted_oid.is_some_and(|oid| oid == next_oid || entry.version + 1 == next_version) {
             entry.new_oid = Some(next_oid);
         }
@@ -259,10 +270,11 @@ impl Repository {
         })
     }
 
-    /// Merges the pages of three voters, unless this replica has a contiguous one.
+    /// Merges the pages of three voters, unless this replica has a contiguous one and can have missed no horizon.
     async fn read_majority_page(&self, request: &ListEntries, horizon: Horizon) -> Result<EntryPage> {
         let own_page = request.read_page(&self.repositories, &self.handle).await?;
-        if own_page.is_contiguous(request.end_version, horizon) {
+        let has_version_horizon = self.handle.get_registers().get_value(VERSION_HORIZON_NAME).is_some();
+        if !has_version_horizon && own_page.is_contiguous(request.end_version, horizon) {
             return Ok(own_page);
         }
         let responses = self.repositories.call_voters(self.handle.id.group, request.clone());
@@ -355,6 +367,44 @@ mod tests {
             confirm_successors(&mut entries, &mut (4, build_oid(next_oid)));
             let changes = list_changes(&entries, build_oid(next_oid));
             assert_eq!(changes[0].1.actor.is_some(), expected, "next_oid={next_oid}");
+        }
+    }
+
+    #[test]
+    fn lists_the_vote_that_leads_to_the_next_value_in_either_order() {
+        let build_oid = |number: u8| Some(ObjectId::from([number; 20]));
+        let build_actor = |number: u8| Some(Arc::new(Actor { token_id: [number; 16], subject: None }));
+        let build_entry = |number: u8, voted_oid| {
+            let accept_time =
+                Some(AcceptTime { truncation_count: 0, unix_time: Duration::from_secs(number.into()) });
+            let cause = ReplacementCause::Voted { accept_time, voted_oid };
+            HistoryEntry {
+                actor: build_actor(number),
+                ..HistoryEntry::new(3, build_oid(1), cause, SystemTime::now())
+            }
+        };
+        for (failed_oid, expected_actor) in [(build_oid(7), build_actor(1)), (build_oid(2), None)] {
+            let votes = [build_entry(1, build_oid(2)), build_entry(2, failed_oid)];
+            for order in [[0, 1], [1, 0]] {
+                // A seat copy stores the merged entry.
+                let key = build_key(&RefName::from_trusted("refs/heads/a"), 3);
+                let copied = votes[order[0]].clone().merge_entry(votes[order[1]].clone());
+                let copied = decode_entry(&key, &encode_entry(&copied, RunningTime::default())).unwrap();
+                for entries in [order.map(|index| votes[index].clone()).to_vec(), vec![copied]] {
+                    let (horizon, ref_horizon) = Default::default();
+                    let build_page =
+                        |entry| EntryPage { entries: vec![entry], start_version: 0, horizon, ref_horizon };
+                    let mut page =
+                        EntryPage::merge_pages(entries.into_iter().map(build_page).collect(), horizon);
+                    confirm_successors(&mut page.entries, &mut (9, build_oid(2)));
+                    page.entries.retain(|entry| {
+                        is_listed(entry, horizon, SystemTime::now(), Duration::from_hours(1))
+                    });
+                    let (time, actor) = (votes[0].get_change_time(), expected_actor.clone());
+                    let expected = RefChange { old_oid: build_oid(1), new_oid: build_oid(2), time, actor };
+                    assert_eq!(list_changes(&page.entries, build_oid(2)), [(3, expected)], "order={order:?}");
+                }
+            }
         }
     }
 

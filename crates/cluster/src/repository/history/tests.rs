@@ -52,7 +52,7 @@ fn build_deletion(repository: &Repository, name: &RefName) -> Vote {
     let epoch = context.membership.get_voting_group(repository.get_id().group).unwrap().epoch;
     let ballot = Ballot { epoch, round: context.ballot_clock.get_round() + 1, proposer: id.proposer };
     let truncation_count = repository.handle.truncation_count.get_count();
-    let accept_time = repository.handle.lock_replica().get_host_mut().get_accept_time(truncation_count);
+    let accept_time = repository.handle.lock_replica().get_host_mut().get_accept_time(truncation_count, None);
     Vote { ballot, transaction: Arc::new(deletion), accept_time }
 }
 

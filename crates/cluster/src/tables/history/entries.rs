@@ -45,9 +45,20 @@ pub(crate) struct HistoryEntry {
     /// The token of the transaction that replaces `oid`.
     #[serde(with = "refquorum_types::added_field")]
     pub actor: Option<Arc<Actor>>,
+    /// The votes of other replicas for other transactions that replace `oid`, unless the entry has a `new_oid`.
+    #[serde(with = "refquorum_types::added_field")]
+    pub other_votes: Vec<VotedChange>,
     /// The start of the age of a decoded entry, on the replica that has stored it.
     #[serde(skip)]
     pub observed_at: RunningTime,
+}
+
+/// The `voted_oid`, `transaction_time` and `actor` of an entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct VotedChange {
+    oid: Option<ObjectId>,
+    time: Option<SystemTime>,
+    actor: Option<Arc<Actor>>,
 }
 
 /// The value of a key without [`KEY_SUFFIX`].
@@ -83,6 +94,8 @@ struct StoredEntry {
     recovery_epoch: Option<Epoch>,
     #[serde(with = "refquorum_types::added_field")]
     actor: Option<Arc<Actor>>,
+    #[serde(with = "refquorum_types::added_field")]
+    other_votes: Vec<VotedChange>,
 }
 
 #[cfg(test)]
@@ -98,7 +111,7 @@ impl HistoryEntry {
         let transaction_time =
             Some(accept_time.map_or(time, |accept| SystemTime::UNIX_EPOCH + accept.unix_time));
         let truncation_count = accept_time.unwrap_or_default().truncation_count;
-        let (next_oid, recovery_epoch, actor, observed_at) = Default::default();
+        let (next_oid, recovery_epoch, actor, other_votes, observed_at) = Default::default();
         Self {
             version,
             oid,
@@ -110,6 +123,7 @@ impl HistoryEntry {
             voted_oid,
             recovery_epoch,
             actor,
+            other_votes,
             observed_at,
         }
     }
@@ -160,6 +174,36 @@ impl HistoryEntry {
             Reverse(self.time),
         )
     }
+
+    fn list_votes(&self) -> Vec<VotedChange> {
+        let build_vote = |oid| VotedChange { oid, time: self.transaction_time, actor: self.actor.clone() };
+        self.voted_oid.map(build_vote).into_iter().chain(self.other_votes.iter().cloned()).collect()
+    }
+
+    /// Returns that of two entries of one version with the higher priority. If it has only a vote, it keeps the votes of
+    /// the other entry too, because any of them may be the one that has succeeded.
+    pub fn merge_entry(self, other: Self) -> Self {
+        let (mut merged, other) =
+            if other.get_priority() > self.get_priority() { (other, self) } else { (self, other) };
+        if merged.voted_oid.is_some() && merged.oid == other.oid {
+            for vote in other.list_votes() {
+                if !merged.list_votes().iter().any(|own| own.oid == vote.oid && own.actor == vote.actor) {
+                    merged.other_votes.push(vote);
+                }
+            }
+        }
+        merged
+    }
+
+    /// Makes the earliest vote for `oid` the entry's own, if there is one. It has no `actor` if those votes disagree.
+    pub fn select_vote(&mut self, oid: Option<ObjectId>) {
+        let votes = Vec::from_iter(self.list_votes().into_iter().filter(|vote| vote.oid == oid));
+        if let Some(earliest) = votes.iter().min_by_key(|vote| vote.time) {
+            self.actor =
+                earliest.actor.clone().filter(|_| votes.iter().all(|vote| vote.actor == earliest.actor));
+            (self.voted_oid, self.transaction_time) = (Some(oid), earliest.time);
+        }
+    }
 }
 
 pub(crate) fn is_expired(start_time: SystemTime, now: SystemTime, retention: Duration) -> bool {
@@ -205,6 +249,7 @@ pub(crate) fn encode_entry(entry: &HistoryEntry, observed_at: RunningTime) -> Ve
             voted_oid,
             recovery_epoch,
             actor: entry.actor.clone(),
+            other_votes: entry.other_votes.clone(),
         }),
     }
 }
@@ -236,6 +281,7 @@ pub(crate) fn decode_entry(key: &[u8], value: &[u8]) -> io::Result<HistoryEntry>
             voted_oid,
             recovery_epoch,
             actor,
+            other_votes,
         } = decode_value(value)?;
         HistoryEntry {
             version,
@@ -248,6 +294,7 @@ pub(crate) fn decode_entry(key: &[u8], value: &[u8]) -> io::Result<HistoryEntry>
             voted_oid,
             recovery_epoch,
             actor,
+            other_votes,
             observed_at,
         }
     })

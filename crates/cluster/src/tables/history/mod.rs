@@ -2,6 +2,7 @@
 
 pub(crate) mod entries;
 pub(crate) mod fallback_values;
+pub(crate) mod horizon_archive;
 pub(crate) mod table;
 pub(crate) mod version_6;
 

@@ -16,10 +16,10 @@ use crate::retention::{Observation, RunningTime};
 use crate::tables::keys::HISTORY_PREFIX;
 use crate::tables::registers::catalog::{ROOT_NAME, is_deletion_marker};
 use crate::tables::registers::horizon::{HORIZON_NAME, Horizon};
-use crate::tables::registers::version_horizon::{Truncations, VERSION_HORIZON_NAME};
+use crate::tables::registers::version_horizon::VERSION_HORIZON_NAME;
 use crate::tables::{
-    DerivedTable, ReplicaView, Row, RowPage, RowRange, RowSummary, Snapshots, Step, find_newest_register,
-    find_register, list_version_ranges,
+    CopyDestination, DerivedTable, ReplicaView, Row, RowPage, RowRange, RowSummary, Snapshots, Step,
+    find_newest_register, find_register, list_version_ranges,
 };
 
 pub(crate) struct HistoryTable;
@@ -31,7 +31,7 @@ fn get_version(copy: &SeatCopy, name: &RefName) -> u64 {
 }
 
 /// Returns whether the repository has a history after the import. A source may be a backup from before its purge.
-fn keeps_history(snapshots: Snapshots<'_>, context: &NodeContext) -> bool {
+pub(super) fn keeps_history(snapshots: Snapshots<'_>, context: &NodeContext) -> bool {
     let root = find_newest_register(snapshots, ROOT_NAME.as_str());
     matches!(snapshots.0.get_id().key, RepositoryKey::Git { .. })
         && !context.config.retention.is_zero()
@@ -123,6 +123,13 @@ impl DerivedTable for HistoryTable {
 
     fn observe_row(&self, replica: &ReplicaView<'_>, (key, value): &Row) -> io::Result<Observation> {
         let (name, expected) = (decode_name(key)?, decode_entry(key, value)?);
+        if replica
+            .truncations
+            .read_archived_horizon(replica.storage, replica.repository, &name)?
+            .is_truncated(&expected)
+        {
+            return Ok(Observation::Truncated);
+        }
         let stored = replica.storage.get_state(replica.repository, key)?;
         let entry = stored.map(|value| decode_entry(key, &value)).transpose()?;
         match entry.filter(|entry| !replica.truncations.is_truncated(&name, entry)) {
@@ -148,9 +155,14 @@ impl DerivedTable for HistoryTable {
         }
     }
 
-    fn list_voted_rows(&self, copy: &SeatCopy, snapshots: Snapshots<'_>, context: &NodeContext) -> Vec<Row> {
+    fn list_voted_rows(
+        &self,
+        copy: &SeatCopy,
+        snapshots: Snapshots<'_>,
+        context: &NodeContext,
+    ) -> io::Result<Vec<Row>> {
         if copy.votes.is_empty() || !keeps_history(snapshots, context) {
-            return Vec::new();
+            return Ok(Vec::new());
         }
         let (local, copies) = (snapshots.0.get_registers(), snapshots.1);
         let date = Horizon::from_snapshots(snapshots).limit_date(context.estimate_cluster_time());
@@ -168,7 +180,7 @@ impl DerivedTable for HistoryTable {
             let entry = HistoryEntry { actor: actor.clone(), ..entry };
             is_replaced.then(|| (build_key(name, version), encode_entry(&entry, context.get_running_time())))
         });
-        rows.collect()
+        Ok(rows.collect())
     }
 
     /// Skips the entries of each ref that precede `range.min_version`.
@@ -179,18 +191,25 @@ impl DerivedTable for HistoryTable {
         })
     }
 
-    fn prefers_copied_row(
+    fn merge_copied_row(
         &self,
-        (key, value): &Row,
+        (key, value): Row,
         local: Option<&Row>,
-        truncations: &Truncations,
-    ) -> io::Result<bool> {
-        let (name, entry) = (decode_name(key)?, decode_entry(key, value)?);
-        let is_preferred = |local: HistoryEntry| {
-            (truncations.is_truncated(&name, &local) || entry.get_priority() > local.get_priority())
-                && !entry.contradicts_entry(&local)
-        };
+        &CopyDestination { storage, repository, truncations }: &CopyDestination<'_>,
+    ) -> io::Result<Option<Row>> {
+        let (name, entry) = (decode_name(&key)?, decode_entry(&key, &value)?);
+        let is_truncated = |entry| truncations.has_truncated_entry(storage, repository, &name, entry);
+        if is_truncated(&entry)? {
+            return Ok(None);
+        }
         let local = local.map(|(key, value)| decode_entry(key, value)).transpose()?;
-        Ok(!truncations.is_truncated(&name, &entry) && local.is_none_or(is_preferred))
+        let merged = match &local {
+            Some(local) if entry.contradicts_entry(local) => return Ok(None),
+            Some(local) if !is_truncated(local)? => {
+                Some(local.clone().merge_entry(entry.clone())).filter(|merged| merged != local)
+            }
+            _ => return Ok(Some((key, value))),
+        };
+        Ok(merged.map(|merged| (key, encode_entry(&merged, merged.observed_at))))
     }
 }

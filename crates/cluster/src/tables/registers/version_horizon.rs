@@ -1,8 +1,8 @@
 //! The result of the truncations with a retention above 0: for each ref, the version below which its entries are
 //! truncated.
 //!
-//! The register has a bounded size. It drops refs only after three replicas have deleted their truncated entries,
-//! which are then orphaned on every other replica.
+//! The register has a bounded size. The replicas [archive](crate::tables::history::horizon_archive) the refs that it
+//! drops. Three have deleted their truncated entries before that.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,6 +16,7 @@ use super::horizon::Horizon;
 use super::records::read_stored_value;
 use crate::encoding::decode_value;
 use crate::tables::history::entries::{HistoryEntry, build_key, build_key_prefix, decode_entry};
+use crate::tables::history::horizon_archive::read_archived_horizon;
 use crate::tables::{ReplicaView, Snapshots, find_newest_register};
 
 /// It is in the directory of the root, so that a purge of the repository removes the names in it.
@@ -32,6 +33,9 @@ pub(crate) struct RefHorizon {
     pub recovery_epoch: Option<Epoch>,
     pub end_version: u64,
 }
+
+#[cfg(test)]
+refquorum_golden::register_type!("ref-horizon", RefHorizon);
 
 impl RefHorizon {
     pub fn is_truncated(self, entry: &HistoryEntry) -> bool {
@@ -55,7 +59,7 @@ pub(crate) fn estimate_ref_size(name: &RefName) -> usize {
 }
 
 impl VersionHorizon {
-    fn from_value(value: Option<&Value>) -> io::Result<Self> {
+    pub fn from_value(value: Option<&Value>) -> io::Result<Self> {
         value.and_then(Value::get_data).map_or_else(|| Ok(Self::default()), |data| decode_value(data))
     }
 
@@ -117,6 +121,31 @@ impl Truncations {
 
     pub fn is_truncated(&self, name: &RefName, entry: &HistoryEntry) -> bool {
         self.horizon.is_truncated(entry) || self.versions.get_ref_horizon(name).is_truncated(entry)
+    }
+
+    /// Like [`Self::is_truncated`], but includes the horizons that this replica has archived. Blocks.
+    pub fn has_truncated_entry(
+        &self,
+        storage: &Storage,
+        repository: &RepositoryId,
+        name: &RefName,
+        entry: &HistoryEntry,
+    ) -> io::Result<bool> {
+        Ok(self.is_truncated(name, entry)
+            || self.read_archived_horizon(storage, repository, name)?.is_truncated(entry))
+    }
+
+    /// Reads no row before the first write of the register.
+    pub fn read_archived_horizon(
+        &self,
+        storage: &Storage,
+        repository: &RepositoryId,
+        name: &RefName,
+    ) -> io::Result<RefHorizon> {
+        match self.versions.truncation_id {
+            Some(_) => read_archived_horizon(storage, repository, name),
+            None => Ok(RefHorizon::default()),
+        }
     }
 
     /// Identifies the latest truncation with a retention above 0. Only such a truncation relies on the deletion of
