@@ -22,7 +22,7 @@ pub fn build_commit(content: &[u8], parent: Option<&str>) -> (String, String, Ve
     (add_commit(&mut pack, tree, parent), blob.to_string(), pack.finish_pack().unwrap())
 }
 
-fn push_content(remote: &Remote, ref_name: &str, parent: Option<&str>, content: &[u8]) -> String {
+pub fn push_content(remote: &Remote, ref_name: &str, parent: Option<&str>, content: &[u8]) -> String {
     push_content_through(remote, EAST_1, ref_name, parent, content)
 }
 
@@ -85,7 +85,7 @@ fn damaged_object_of_a_rejected_push_never_counts_in_a_vote() {
     GitRepository::clone_remote(&["--mirror", &remote.get_url(WEST_1)]).check_objects();
 }
 
-fn recover_groups(cluster: &TestCluster, request: &Value) -> Value {
+pub fn recover_groups(cluster: &TestCluster, request: &Value) -> Value {
     let mut report = Value::Null;
     wait_until("the recovery lists the group", || {
         report =
@@ -96,7 +96,7 @@ fn recover_groups(cluster: &TestCluster, request: &Value) -> Value {
 }
 
 /// Damages `contents` on east-1, erases the other nodes, and recovers the group without the repository.
-fn leave_only_damaged_source(cluster: &TestCluster, contents: &[&[u8]]) {
+pub fn leave_only_damaged_source(cluster: &TestCluster, contents: &[&[u8]]) {
     stop_and_damage_node(cluster, contents);
     cluster.erase_nodes(&NODES[1..]);
     NODES.iter().for_each(|node_name| cluster.start_node(node_name).unwrap());

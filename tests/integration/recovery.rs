@@ -4,7 +4,16 @@ use std::path::Path;
 
 use serde_json::{Value, json};
 
+use crate::damaged_objects::{
+    build_commit, leave_only_damaged_source, push_content, recover_groups, stop_and_damage_node,
+};
 use crate::harness::*;
+
+const SIDE: &str = "refs/heads/side";
+
+fn copy_directory(source: &Path, destination: &Path) {
+    expect_success(std::process::Command::new("cp").arg("-aT").args([source, destination]));
+}
 
 /// Starts the nodes, and waits until they have the map and `observer_name` reaches them.
 pub fn start_nodes(cluster: &TestCluster, node_names: &[&str], observer_name: &str) {
@@ -139,9 +148,6 @@ fn copies_no_history_of_a_purged_repository_from_a_backup() {
     crate::erasure::rewind_main(&remote, &local);
     remote.wait_until_converged(EAST_1);
     let (backup_directory, data_directory) = (create_directory(), &cluster.get_node(WEST_1).data_directory);
-    let copy_directory = |source: &Path, destination: &Path| {
-        expect_success(std::process::Command::new("cp").arg("-aT").args([source, destination]));
-    };
     cluster.kill_nodes(&[WEST_1]);
     copy_directory(data_directory, backup_directory.path());
     cluster.restart_nodes(&[WEST_1]);
@@ -158,4 +164,92 @@ fn copies_no_history_of_a_purged_repository_from_a_backup() {
         assert!(secret.find_files(&cluster, node_name).is_empty(), "node={node_name} has the secret");
     }
     wait_until("west-1 has erased the secret", || secret.find_files(&cluster, WEST_1).is_empty());
+}
+
+#[test]
+fn reversion_keeps_a_part_of_a_push_only_after_confirmation() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let (remote, content) = (cluster.create_remote(), generate_random_bytes(2000));
+    let base_oid = push_content(&remote, MAIN, None, b"base");
+    let [first_oid, second_oid] = ["first", "second"]
+        .map(|name| push_content(&remote, &format!("refs/heads/{name}"), None, name.as_bytes()));
+    remote.update_refs(EAST_1, &[(SIDE, None, Some(&base_oid))]).expect_status(200);
+    remote.wait_until_converged(EAST_1);
+    stop_and_damage_node(&cluster, &[]);
+    wait_until("side has a value that east-1 misses", || {
+        remote.update_refs(WEST_1, &[(SIDE, Some(&base_oid), Some(&first_oid))]);
+        remote.wait_for_refs(WEST_1)[SIDE] == first_oid
+    });
+    let (lost_oid, _, pack) = build_commit(&content, None);
+    let commands =
+        [(MAIN, Some(&*base_oid), Some(&*lost_oid)), (SIDE, Some(&*first_oid), Some(&*second_oid))];
+    wait_until("the atomic push has committed", || {
+        remote.try_raw_push(WEST_1, "atomic", &commands, &pack).ok();
+        NODES[1..].iter().all(|node_name| remote.wait_for_refs(node_name)[MAIN] == lost_oid)
+    });
+    // No Accept stays queued for east-1.
+    for node_name in &NODES[1..] {
+        send_signal(cluster.get_node(node_name).pid.unwrap(), "TERM");
+        cluster.wait_until_stopped(node_name);
+    }
+    cluster.restart_nodes(&NODES);
+    remote.wait_until_converged(EAST_1);
+    leave_only_damaged_source(&cluster, &[&content]);
+
+    let mut request = json!({"accept_data_loss": true, "related_refs": "revert"});
+    wait_until("the recovery demands a confirmation", || {
+        let response = cluster.call_api(EAST_1, "POST", "cluster/recover", &request);
+        assert_ne!(response.status, 200, "{}", response.text);
+        response.text.contains("--keep-unrevertible-refs")
+    });
+    request["keep_unrevertible_refs"] = true.into();
+    assert_eq!(recover_groups(&cluster, &request)["unreadable_refs"][0]["oid"], lost_oid);
+    cluster.wait_until_settled(EAST_1);
+    let refs = remote.wait_for_refs(EAST_1);
+    assert_eq!([&refs[MAIN], &refs[SIDE]], [&base_oid, &second_oid]);
+}
+
+#[test]
+fn excluded_node_saves_the_parent_of_an_erased_value_that_no_source_can_read() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let (remote, content) = (cluster.create_remote(), generate_random_bytes(2000));
+    let parent_oid = push_content(&remote, SIDE, None, &content);
+    let erased_oid = push_content(&remote, SIDE, Some(&parent_oid), b"secret");
+    remote.wait_until_converged(EAST_1);
+    let (backup_directory, data_directory) = (create_directory(), &cluster.get_node(FAR_1).data_directory);
+    send_signal(cluster.get_node(FAR_1).pid.unwrap(), "TERM");
+    cluster.wait_until_stopped(FAR_1);
+    copy_directory(data_directory, backup_directory.path());
+    cluster.restart_nodes(&[FAR_1]);
+    let updates = [(MAIN, None, Some(&*parent_oid)), (SIDE, Some(&*erased_oid), None)];
+    remote.update_refs(EAST_1, &updates).expect_status(200);
+    remote.wait_until_converged(EAST_1);
+    wait_until("the erasure is complete", || {
+        remote.call_api(EAST_1, "POST", "/gc", &json!({"retention_seconds": 0, "erase": true})).status == 200
+    });
+
+    stop_and_damage_node(&cluster, &[&content]);
+    cluster.erase_nodes(&NODES[1..]);
+    [EAST_1, EAST_2, WEST_1, WEST_2].iter().for_each(|node_name| cluster.start_node(node_name).unwrap());
+    // Only the copies of the first recovery reveal the damage.
+    wait_until("a recovery has deleted main", || {
+        let output = cluster
+            .create_admin_command("cluster recover --lost far-1 --accept-data-loss --related-refs keep")
+            .output();
+        String::from_utf8_lossy(&output.unwrap().stdout).contains(&parent_oid)
+    });
+    wait_until("the repository is readable", || {
+        remote
+            .try_get(WEST_1, "/refs")
+            .is_some_and(|response| response.status == 200 && !response.text.contains(MAIN))
+    });
+    copy_directory(backup_directory.path(), data_directory);
+    cluster.restart_nodes(&[FAR_1]);
+    cluster.wait_until_settled(EAST_1);
+    let find_entry = |path: &Path| path.read_dir().unwrap().next().unwrap().unwrap().path();
+    let (path, local) =
+        (find_entry(&find_entry(&data_directory.join("excluded"))), GitRepository::create_empty());
+    local.run_git(&["fetch", path.to_str().unwrap(), "refs/*:refs/saved/*"]);
+    local.check_objects();
+    local.run_git(&["cat-file", "-e", &parent_oid]);
 }

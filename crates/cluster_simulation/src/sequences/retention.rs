@@ -123,8 +123,6 @@ fn truncation_of_more_refs_than_the_register_holds_applies_to_every_majority() {
     const LAGGING_NAMES: [&str; 2] = ["west-2", "far-1"];
     for is_rebuilt in [false, true] {
         run_sequence(&[], 1, async move |simulation| {
-            // The check of the history knows only truncations with a retention of 0.
-            simulation.recorder.borrow_mut().end_period();
             let tag_names = Vec::from_iter((0..160).map(|index| format!("refs/tags/{index:0200}")));
             let names =
                 Vec::from_iter([REF_NAMES[0]].into_iter().chain(tag_names.iter().map(String::as_str)));
@@ -137,6 +135,8 @@ fn truncation_of_more_refs_than_the_register_holds_applies_to_every_majority() {
                 oids.extend(simulation.read_branch("east-1", REPOSITORY).await?);
             }
             sleep(REACTION_TIME).await;
+            // The check of the history knows only truncations with a retention of 0.
+            simulation.recorder.borrow_mut().end_period();
             simulation.apply_to_machines(&LAGGING_NAMES, Machine::kill_process);
             simulation.collect_with_retention("east-1", Some(REACTION_TIME / 2)).await.unwrap();
             match is_rebuilt {
