@@ -29,6 +29,7 @@ use crate::replica_host::{ReadOptions, ReplicaHandle};
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::erasure_counts::read_stored_count;
 use crate::tables::events::pruning::erase_purged_events;
+use crate::tables::history::erasure_candidates::{MAX_VALUE_COUNT, select_removed_candidates};
 use crate::tables::keys::{COLLECTED_COUNT_KEY, ERASED_COUNT_KEY};
 use crate::tables::registers::horizon::{HORIZON_NAME, Horizon};
 
@@ -230,6 +231,15 @@ impl Collector {
         self.context
             .run_in_pool(BlockingPool::NormalPriority, move || erase_purged_events(&context, &repository))
             .await?;
+        let (storage, repository) = (self.context.storage.clone(), handle.id.clone());
+        let (max_count, collected_count) = if self.is_repository_deleted(&repository) {
+            (0, u64::MAX)
+        } else {
+            (MAX_VALUE_COUNT, erasure_count)
+        };
+        let prune_candidates =
+            move || select_removed_candidates(&storage, &repository, max_count, collected_count);
+        self.context.run_in_pool(BlockingPool::NormalPriority, prune_candidates).await?;
         self.raise_count(&handle.id, COLLECTED_COUNT_KEY, erasure_count).await?;
         if self.read_count(&handle.id, ERASED_COUNT_KEY)? < erasure_count {
             self.schedule_collection(&handle.id, self.context.get_system_time());

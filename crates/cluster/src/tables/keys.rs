@@ -7,6 +7,8 @@ pub(crate) const HISTORY_PREFIX: &[u8] = b"h";
 pub(crate) const FALLBACK_VALUE_PREFIX: &[u8] = b"f";
 /// The horizons of the refs that the register of the version horizon has dropped.
 pub(crate) const HORIZON_ARCHIVE_PREFIX: &[u8] = b"t";
+/// Precedes the key of a history entry whose object an erasure has removed, or is about to examine.
+pub(crate) const ERASURE_CANDIDATE_PREFIX: &[u8] = b"x";
 /// The archived receipts, ordered by register and version.
 pub(crate) const RECEIPT_ENTRY_PREFIX: &[u8] = b"ke";
 /// A second copy of each archived receipt, ordered by request digest.
@@ -38,6 +40,7 @@ mod tests {
             &[REPLICA_STATE_PREFIX],
             HISTORY_PREFIX,
             FALLBACK_VALUE_PREFIX,
+            ERASURE_CANDIDATE_PREFIX,
             HORIZON_ARCHIVE_PREFIX,
             RECEIPT_ENTRY_PREFIX,
             RECEIPT_INDEX_PREFIX,

@@ -71,6 +71,27 @@ fn bundle_omits_a_value_that_was_erased_before_the_recovery() {
 }
 
 #[test]
+fn bundle_omits_a_value_whose_first_erasure_has_missed_a_replica() {
+    run_sequence(&[], 1, async |simulation| {
+        let erased_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
+        sleep(REACTION_TIME).await;
+        simulation.get_machine("east-1").create_image();
+        simulation.push_commit("east-1", REPOSITORY, true).await?;
+        sleep(REACTION_TIME).await;
+        simulation.get_machine("west-1").kill_process();
+        let erasure = Call { erases_bytes: true, ..Call::new(REPOSITORY, Request::CollectGarbage) };
+        assert!(!simulation.send_call(simulation.get_machine("east-2"), erasure).await.is_success());
+        simulation.settle_cluster().await?;
+        simulation.erase_garbage().await?;
+        simulation.exclude_east_1(&["east-2", "west-1"]).await;
+        simulation.get_machine("east-1").restore_random_image(Scope::DataDirectory);
+        simulation.settle_cluster().await?;
+        assert!(!simulation.has_bundled_ref(&erased_oid));
+        Ok(())
+    });
+}
+
+#[test]
 fn bundle_keeps_the_erased_value_of_a_deleted_ref_if_a_lost_ref_reached_its_parent() {
     run_sequence(&[], 1, async |simulation| {
         simulation.push_commit("east-1", REPOSITORY, true).await?;

@@ -4,11 +4,12 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use refquorum_replication::{Registers, Selector, Value};
-use refquorum_types::{ClusterVersion, NodeId, ObjectId, RefName, RepositoryId};
+use refquorum_types::{ClusterVersion, NodeId, ObjectId, QUORUM_SIZE, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 use tokio::time::Instant;
@@ -18,15 +19,14 @@ use crate::collector::erasure::COLLECTION_POLL_INTERVAL;
 use crate::encoding::{decode_for_update, decode_value, encode_value};
 use crate::replica_host::{ReadOptions, ReplicaHost};
 use crate::rpc::{Rpc, RpcResult, Service};
-use crate::tables::history::entries::{decode_name, visit_entries};
-use crate::{ConfirmedRepository, Result};
+use crate::tables::history::erasure_candidates::{
+    ErasureCandidate, ErasureStart, MAX_VALUE_COUNT, select_removed_candidates, store_candidates,
+};
+use crate::tables::registers::horizon::Horizon;
+use crate::{ConfirmedRepository, Repositories, Result};
 
 /// The value is a list of [`ErasedValue`], newest first. Needs cluster version 7.
 pub(crate) const ERASED_VALUES_NAME: &str = "refs/.erased-values";
-/// Keeps a write of the register below the size of a large transaction.
-const MAX_VALUE_COUNT: usize = 512;
-/// Bounds the memory of an erasure.
-const MAX_CANDIDATE_COUNT: usize = 1 << 16;
 /// How long [`ConfirmCompleteness`] waits for the objects of the latest updates.
 const OBJECT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -40,10 +40,6 @@ pub(crate) struct ErasedValue {
 
 #[cfg(test)]
 refquorum_golden::register_type!("erased-value", ErasedValue);
-
-/// The change time, name, version and oid of the newest history entries before an erasure.
-#[derive(Default)]
-pub(crate) struct ErasureCandidates(BTreeSet<(SystemTime, RefName, u64, ObjectId)>);
 
 pub(crate) fn hash_value(name: &RefName, version: u64, oid: ObjectId) -> u64 {
     xxh3_64(format!("{name} {version} {oid}").as_bytes())
@@ -87,43 +83,60 @@ impl Rpc for ConfirmCompleteness {
     }
 }
 
+/// Makes a voter keep the values of its history until it has collected for the next erasure.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct StoreErasureCandidates(RepositoryId, ErasureStart);
+
+impl Rpc for StoreErasureCandidates {
+    const PATH: &'static str = "/store-erasure-candidates";
+    const TIMEOUT: Duration = Duration::from_hours(1);
+    type Service = Repositories;
+    type Response = ();
+
+    async fn execute(self, repositories: &Arc<Repositories>, _caller: NodeId) -> RpcResult<()> {
+        let Self(repository, start) = self;
+        let store = repositories.replicas.read_as_voter(&repository, move |replica| {
+            store_candidates(replica.storage, replica.repository, start)
+        });
+        store.await
+    }
+}
+
 impl ConfirmedRepository {
-    pub(crate) async fn list_erasure_candidates(&self) -> Result<ErasureCandidates> {
-        let (context, replicas) = (&self.repositories.context, &self.repositories.replicas);
+    /// Precedes the truncation of an erasure. A full disk can refuse the candidates, and must not prevent the erasure.
+    pub(crate) async fn store_erasure_candidates(&self) -> Result<()> {
+        let (repositories, context) = (&self.repositories, &self.repositories.context);
         if !context.has_version(ClusterVersion::V7) {
-            return Ok(ErasureCandidates::default());
+            return Ok(());
         }
         let selectors = smallvec![Selector::Prefix("".into())];
-        let read = replicas.read_registers(&self.handle, selectors, ReadOptions::WAITING, Vec::new());
-        read.await.map_err(|error| context.build_no_quorum_error(error))?;
-        let (storage, repository) = (context.storage.clone(), self.handle.id.clone());
-        storage.wait_until_indexed(storage.get_last_position()).await;
-        let scan_history = move || {
-            let mut candidates = BTreeSet::new();
-            visit_entries(&storage, &repository, |entries| {
-                for (key, entry) in entries {
-                    let Some(oid) = entry.oid else { continue };
-                    candidates.insert((entry.get_change_time(), decode_name(key)?, entry.version, oid));
-                    if candidates.len() > MAX_CANDIDATE_COUNT {
-                        candidates.pop_first();
-                    }
-                }
-                Ok(())
-            })?;
-            Ok(ErasureCandidates(candidates))
-        };
-        context.run_blocking(scan_history).await
+        let read =
+            repositories.replicas.read_registers(&self.handle, selectors, ReadOptions::WAITING, Vec::new());
+        let registers = read.await.map_err(|error| context.build_no_quorum_error(error))?;
+        let erasure_count = Horizon::from_registers(&registers).erasure_count;
+        let start = ErasureStart { erasure_count, recovery_epoch: context.membership.get_recovery_epoch() };
+        let request = StoreErasureCandidates(self.handle.id.clone(), start);
+        let (own_result, _) = tokio::join!(
+            repositories.call_node(context.node_id, request.clone()),
+            repositories.call_voters(self.handle.id.group, request).take(QUORUM_SIZE - 1).count()
+        );
+        if let Err(error) = own_result {
+            tracing::warn!(repository = ?self.handle.id, %error, "cannot store the candidates of an erasure");
+        }
+        Ok(())
     }
 
-    /// Records those of `candidates` that are replaced, and whose objects the local replica has removed.
-    pub(crate) async fn record_erased_values(&self, candidates: ErasureCandidates) -> RpcResult<()> {
-        let handle = self.handle.clone();
+    /// Records the candidates that are replaced, and whose objects the local replica has removed.
+    pub(crate) async fn record_erased_values(&self) -> RpcResult<()> {
+        let (handle, context) = (self.handle.clone(), self.repositories.context.clone());
         let list_removed_values = move || {
-            let (registers, ErasureCandidates(mut values)) = (handle.get_registers(), candidates);
-            let pin = handle.objects.pin_objects(&Vec::from_iter(values.iter().map(|(.., oid)| *oid)))?;
-            let absent_oids = BTreeSet::from_iter(pin.get_missing());
-            values.retain(|(_, name, version, oid)| {
-                registers.get_version(name.as_str()) > *version && absent_oids.contains(oid)
+            let registers = handle.get_registers().clone();
+            let mut values = select_removed_candidates(&context.storage, &handle.id, MAX_VALUE_COUNT, 0)?;
+            // A later recovery may have lost a ref that reached the ancestors of a value.
+            let recovery_epoch = context.membership.get_recovery_epoch();
+            values.retain(|value| {
+                registers.get_version(value.name.as_str()) > value.version
+                    && value.start.recovery_epoch == recovery_epoch
             });
             // An absent object is unreachable only if the replica has the objects of all current values.
             let current_oids = registers.iterate_prefix("").filter_map(|(_, register)| register.get_oid());
@@ -131,11 +144,11 @@ impl ConfirmedRepository {
             {
                 return io::Result::Ok(Vec::new());
             }
-            let build_value = |(_, name, version, oid): (_, RefName, _, _)| ErasedValue {
+            let build_value = |ErasureCandidate { name, version, oid, .. }| ErasedValue {
                 hash: hash_value(&name, version, oid),
                 successor: registers.get_value(name.as_str()).and_then(Value::get_oid),
             };
-            Ok(values.into_iter().rev().take(MAX_VALUE_COUNT).map(build_value).collect())
+            Ok(values.into_iter().map(build_value).collect())
         };
         let new_values = self.repositories.context.run_blocking(list_removed_values).await?;
         if new_values.is_empty() {
@@ -151,8 +164,11 @@ impl ConfirmedRepository {
             if let Some(data) = old.as_ref().and_then(Value::get_data) {
                 values.extend(decode_for_update::<Vec<ErasedValue>>(data)?);
             }
+            let mut hashes = BTreeSet::new();
+            values.retain(|value| hashes.insert(value.hash));
             values.truncate(MAX_VALUE_COUNT);
-            Ok(Some(encode_value(&values).into()))
+            let data = encode_value(&values).into();
+            Ok((old.as_ref().and_then(Value::get_data) != Some(&data)).then_some(data))
         };
         Ok(self.update_horizon_register(ERASED_VALUES_NAME, build_data).await?)
     }

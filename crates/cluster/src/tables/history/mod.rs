@@ -1,6 +1,7 @@
 //! The rows that record the replaced values of refs. See `docs/history.md`.
 
 pub(crate) mod entries;
+pub(crate) mod erasure_candidates;
 pub(crate) mod fallback_values;
 pub(crate) mod horizon_archive;
 pub(crate) mod table;
