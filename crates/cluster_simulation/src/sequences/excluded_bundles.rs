@@ -78,10 +78,12 @@ fn bundle_omits_a_value_whose_first_erasure_has_missed_a_replica() {
         simulation.get_machine("east-1").create_image();
         simulation.push_commit("east-1", REPOSITORY, true).await?;
         sleep(REACTION_TIME).await;
-        simulation.get_machine("west-1").kill_process();
+        // It coordinates the repetition.
+        simulation.get_machine("west-2").kill_process();
         let erasure = Call { erases_bytes: true, ..Call::new(REPOSITORY, Request::CollectGarbage) };
         assert!(!simulation.send_call(simulation.get_machine("east-2"), erasure).await.is_success());
         simulation.settle_cluster().await?;
+        sleep(3 * REACTION_TIME).await;
         simulation.erase_garbage().await?;
         simulation.exclude_east_1(&["east-2", "west-1"]).await;
         simulation.get_machine("east-1").restore_random_image(Scope::DataDirectory);

@@ -102,6 +102,24 @@ impl Rpc for StoreErasureCandidates {
     }
 }
 
+/// Asks a voter for its newest candidates whose objects it lacks.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ListRemovedCandidates(RepositoryId);
+
+impl Rpc for ListRemovedCandidates {
+    const PATH: &'static str = "/list-removed-candidates";
+    const TIMEOUT: Duration = ConfirmCompleteness::TIMEOUT;
+    type Service = Repositories;
+    type Response = Vec<ErasureCandidate>;
+
+    async fn execute(self, repositories: &Arc<Repositories>, _caller: NodeId) -> RpcResult<Self::Response> {
+        let read = repositories.replicas.read_as_voter(&self.0, |replica| {
+            select_removed_candidates(replica.storage, replica.repository, MAX_VALUE_COUNT, 0)
+        });
+        read.await
+    }
+}
+
 impl ConfirmedRepository {
     /// Precedes the truncation of an erasure. A full disk can refuse the candidates, and must not prevent the erasure.
     pub(crate) async fn store_erasure_candidates(&self) -> Result<()> {
@@ -128,15 +146,22 @@ impl ConfirmedRepository {
 
     /// Records the candidates that are replaced, and whose objects the local replica has removed.
     pub(crate) async fn record_erased_values(&self) -> RpcResult<()> {
-        let (handle, context) = (self.handle.clone(), self.repositories.context.clone());
+        // This replica may have missed an earlier attempt.
+        let request = ListRemovedCandidates(self.handle.id.clone());
+        let responses: Vec<_> =
+            self.repositories.call_all_voters(self.handle.id.group, request).collect().await;
+        let (handle, recovery_epoch) =
+            (self.handle.clone(), self.repositories.context.membership.get_recovery_epoch());
         let list_removed_values = move || {
-            let registers = handle.get_registers().clone();
-            let mut values = select_removed_candidates(&context.storage, &handle.id, MAX_VALUE_COUNT, 0)?;
+            let (registers, mut values) =
+                (handle.get_registers().clone(), BTreeSet::from_iter(responses.into_iter().flatten()));
+            let pin = handle.objects.pin_objects(&Vec::from_iter(values.iter().map(|value| value.oid)))?;
+            let absent_oids = BTreeSet::from_iter(pin.get_missing());
             // A later recovery may have lost a ref that reached the ancestors of a value.
-            let recovery_epoch = context.membership.get_recovery_epoch();
-            values.retain(|value| {
-                registers.get_version(value.name.as_str()) > value.version
-                    && value.start.recovery_epoch == recovery_epoch
+            values.retain(|ErasureCandidate { name, version, oid, start, .. }| {
+                registers.get_version(name.as_str()) > *version
+                    && absent_oids.contains(oid)
+                    && start.recovery_epoch == recovery_epoch
             });
             // An absent object is unreachable only if the replica has the objects of all current values.
             let current_oids = registers.iterate_prefix("").filter_map(|(_, register)| register.get_oid());
@@ -148,7 +173,7 @@ impl ConfirmedRepository {
                 hash: hash_value(&name, version, oid),
                 successor: registers.get_value(name.as_str()).and_then(Value::get_oid),
             };
-            Ok(values.into_iter().map(build_value).collect())
+            Ok(values.into_iter().rev().map(build_value).collect())
         };
         let new_values = self.repositories.context.run_blocking(list_removed_values).await?;
         if new_values.is_empty() {
