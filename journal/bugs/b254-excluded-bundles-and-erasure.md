@@ -22,7 +22,7 @@
 - **Cost:** an erasure scans the coordinator's history, and commits one more transaction of at most 23 KiB. The excluded node sends one request per 4,096 refs of a differing repository.
   The purge of a renamed repository commits one more transaction. A purge that finds nothing sends one request to each node.
 - **Limits:** a repeated purge finds a bundle only on a responsive node. A name keeps the last 1,024 ids.
-  An erasure examines the newest 65,536 entries of its coordinator, and the register keeps 512 values. An interrupted erasure records nothing. An erased value without a hash is saved and reported (B272).
+  The register keeps 512 values. An erased value without a hash is saved and reported ([B272](b272-repeated-erasure-records-nothing.md)).
   So is one whose successor has been removed too, which an independent reviewer (a model) showed with two erasures of one ref.
-  A deleted ref has no successor. Its erased value is omitted with its ancestors, even if a newer ref that reached them is damaged on every source. The same holds for ancestors that the successor of a forced update does not reach.
+  Damage on every source disables the record ([B445](b445-bundle-omits-only-intact-parent.md)).
 - **Tests:** `sequences::excluded_bundles`, `recovery::bundle_files`.
