@@ -47,7 +47,8 @@ pub fn stop_and_damage_node(cluster: &TestCluster, contents: &[&[u8]]) {
 }
 
 fn stop_and_damage_named_node(cluster: &TestCluster, node_name: &str, contents: &[&[u8]]) {
-    let node = cluster.get_node(node_name);
+    let description = cluster.read_description().unwrap();
+    let node = description.get_node(node_name).unwrap();
     send_signal(node.pid.unwrap(), "TERM");
     cluster.wait_until_stopped(node_name);
     for content in contents {

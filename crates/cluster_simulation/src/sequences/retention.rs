@@ -145,7 +145,7 @@ fn truncation_of_more_refs_than_the_register_holds_applies_to_every_majority() {
             }
             simulation.start_nodes(&LAGGING_NAMES);
             if is_rebuilt {
-                simulation.settle_cluster().await?;
+                simulation.repair_cluster().await?;
                 simulation.get_machine("east-1").kill_process();
             }
             // Only one replica that has the archived horizon still runs.
