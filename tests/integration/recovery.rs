@@ -173,7 +173,9 @@ fn reversion_keeps_a_part_of_a_push_only_after_confirmation() {
     let base_oid = push_content(&remote, MAIN, None, b"base");
     let [first_oid, second_oid] = ["first", "second"]
         .map(|name| push_content(&remote, &format!("refs/heads/{name}"), None, name.as_bytes()));
-    remote.update_refs(EAST_1, &[(SIDE, None, Some(&base_oid))]).expect_status(200);
+    // No history entry keeps a value whose replacement east-1 has missed.
+    let creations = [SIDE, "refs/heads/base"].map(|name| (name, None, Some(&*base_oid)));
+    remote.update_refs(EAST_1, &creations).expect_status(200);
     remote.wait_until_converged(EAST_1);
     stop_and_damage_node(&cluster, &[]);
     wait_until("side has a value that east-1 misses", || {
