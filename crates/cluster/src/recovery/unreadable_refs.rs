@@ -201,7 +201,7 @@ impl Findings {
     }
 
     /// Blocks.
-    pub(crate) fn verify_replica(storage: &Storage, handle: &ReplicaHandle) -> io::Result<Self> {
+    fn verify_replica(storage: &Storage, handle: &ReplicaHandle) -> io::Result<Self> {
         let mut roots = handle.lock_replica().collect_vote_oids();
         let findings = Self::load_replica(storage, handle)?;
         roots.extend(findings.registers.iterate_prefix("").filter_map(|(_, register)| register.get_oid()));

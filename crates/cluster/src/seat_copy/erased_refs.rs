@@ -4,19 +4,21 @@
 //! update, so it is saved and reported. See `journal/bugs/b254-excluded-bundles-and-erasure.md`.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use refquorum_replication::Registers;
+use refquorum_storage::Storage;
 use refquorum_types::{ClusterVersion, NodeId, ObjectId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use super::excluded_data::{BundleRefs, list_values};
 use crate::membership::MembershipDriver;
-use crate::recovery::reverted_values::Findings;
 use crate::repository::history::erased_values::{hash_value, list_erased_values};
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::erasure_counts::read_collected_count;
+use crate::tables::history::entries::visit_history_oids;
 use crate::tables::registers::horizon::Horizon;
 
 const PAGE_LENGTH: usize = 4096;
@@ -34,7 +36,6 @@ impl Rpc for FindErasedValues {
 
     async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Self::Response> {
         let (Self(repository, values), reader) = (self, driver.clone());
-        let handle = driver.replicas.open_replica(&repository).await?;
         let find_values = move || {
             let mut registers = Registers::default();
             registers.merge_registers(reader.read_seat_copy(&repository)?.registers);
@@ -48,7 +49,7 @@ impl Rpc for FindErasedValues {
             let mut results = Vec::from_iter(values.into_iter().map(is_erased));
             // The same applies to the objects that an erased value shares with an unreadable one.
             if results.contains(&true)
-                && !Findings::verify_replica(&reader.context.storage, &handle)?.lost_oids.is_empty()
+                && !can_read_all_values(&reader.context.storage, &repository, &registers)?
             {
                 results.fill(false);
             }
@@ -56,6 +57,21 @@ impl Rpc for FindErasedValues {
         };
         driver.context.run_blocking(find_values).await
     }
+}
+
+/// Verifies the objects of the refs and of the history. Blocks.
+fn can_read_all_values(
+    storage: &Storage,
+    repository: &RepositoryId,
+    registers: &Registers,
+) -> io::Result<bool> {
+    let mut roots =
+        Vec::from_iter(registers.iterate_prefix("").filter_map(|(_, register)| register.get_oid()));
+    visit_history_oids(storage, repository, &mut |oids| {
+        roots.extend(oids);
+        Ok(())
+    })?;
+    Ok(storage.open_objects(repository).list_unreadable_roots(&roots)?.is_empty())
 }
 
 impl MembershipDriver {
