@@ -4,19 +4,35 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use refquorum_config::TEMPORARY_FILE_PREFIX;
 use refquorum_types::RepositoryName;
 
 use super::export_locks::{DirectoryLock, ItemLock, create_shared_directory};
-use super::generation::{Chain, Generation, MANIFEST_FILE};
+use super::generation::{Chain, Generation, MANIFEST_FILE, REF_CHANGES_FILE};
+use super::is_path_present;
 use super::legacy_export::LegacyExport;
 use crate::bulk::Selector;
 
 /// No repository name has an `@`.
 const DIRECTORY_SUFFIX: &str = "@generations";
+/// A manifest that was modified later than this after its `completed_at` is a copy without the original times.
+const MAX_MANIFEST_WRITE_DELAY: Duration = Duration::from_mins(1);
+
+fn read_modification_time(path: &Path) -> Result<SystemTime> {
+    fs::metadata(path)
+        .and_then(|metadata| metadata.modified())
+        .with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Returns the modification time of the manifest, unless that is the time of a later copy.
+fn read_original_manifest_time(generation: &Generation) -> Result<Option<SystemTime>> {
+    let time = read_modification_time(&generation.directory.join(MANIFEST_FILE))?;
+    Ok((time <= generation.manifest.completed_at + MAX_MANIFEST_WRITE_DELAY).then_some(time))
+}
 
 fn sync_path(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
@@ -27,16 +43,23 @@ fn format_number(number: u64) -> String {
     format!("{number:08}")
 }
 
-/// Returns the sorted names in the paths of an export directory.
-fn list_path_names(export_directory: &Path) -> io::Result<Vec<RepositoryName>> {
+/// Returns the sorted names in the paths of an export directory. Reads only the owners of `selectors`, if there are any.
+fn list_path_names(export_directory: &Path, selectors: &[Selector]) -> Result<Vec<RepositoryName>> {
     let mut names = Vec::new();
     for owner in fs::read_dir(export_directory)? {
         let owner = owner?;
         let owner_name = owner.file_name().to_string_lossy().into_owned();
-        if !RepositoryName::is_valid_owner(&owner_name) || !owner.path().is_dir() {
+        let has_owner = |selector: &Selector| {
+            selector.as_str().split('/').next().is_some_and(|owner| owner.eq_ignore_ascii_case(&owner_name))
+        };
+        let describe_error = || format!("cannot read its entry {owner_name}");
+        if !RepositoryName::is_valid_owner(&owner_name)
+            || !(selectors.is_empty() || selectors.iter().any(has_owner))
+            || !fs::metadata(owner.path()).with_context(describe_error)?.is_dir()
+        {
             continue;
         }
-        for file in fs::read_dir(owner.path())? {
+        for file in fs::read_dir(owner.path()).with_context(describe_error)? {
             let path = format!("{owner_name}/{}", file?.file_name().to_string_lossy());
             let stem =
                 [DIRECTORY_SUFFIX, ".json", ".bundle"].iter().find_map(|suffix| path.strip_suffix(suffix));
@@ -60,10 +83,10 @@ pub(super) fn list_exported_names(
     selectors: &[Selector],
 ) -> Result<Vec<ExportedName>> {
     let directory_name = export_directory.display();
-    let path_names =
-        list_path_names(export_directory).with_context(|| format!("cannot read {directory_name}"))?;
+    let path_names = list_path_names(export_directory, selectors)
+        .with_context(|| format!("cannot read {directory_name}"))?;
     ensure!(
-        !path_names.is_empty(),
+        !path_names.is_empty() || !selectors.is_empty(),
         "{directory_name} has no file OWNER/NAME.json and no OWNER/NAME{DIRECTORY_SUFFIX}"
     );
     let read_name = |path_name| ExportedName {
@@ -109,10 +132,11 @@ impl<'a> GenerationStore<'a> {
     }
 
     fn list_directory_numbers(&self) -> Result<Vec<u64>> {
-        let entries = match fs::read_dir(&self.directory) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-            result => result.with_context(|| format!("cannot read {}", self.directory.display()))?,
-        };
+        if !is_path_present(&self.directory)? {
+            return Ok(Vec::new());
+        }
+        let entries = fs::read_dir(&self.directory)
+            .with_context(|| format!("cannot read {}", self.directory.display()))?;
         let mut numbers = Vec::new();
         for entry in entries {
             let file_name = entry?.file_name().to_string_lossy().into_owned();
@@ -130,11 +154,77 @@ impl<'a> GenerationStore<'a> {
         if !has_metadata && !legacy_export.has_bundle()? {
             return Ok(None);
         }
-        Ok(match self.list_directory_numbers()?.last() {
-            // An interrupted move leaves a bundle without metadata.
-            Some(number) => has_metadata.then_some(number + 1),
-            None => Some(0),
-        })
+        let numbers = self.list_directory_numbers()?;
+        let Some(&newest_number) = numbers.last() else { return Ok(Some(0)) };
+        // An interrupted move of release 0.7.0 leaves a bundle without metadata.
+        if !has_metadata {
+            return Ok(None);
+        }
+        // A copy of the directory that deletes no file keeps the files from before their move.
+        let metadata_file = legacy_export.get_path("json");
+        match (
+            self.find_migrated_directory(&numbers)?.is_some(),
+            self.is_modified_after(&metadata_file, newest_number)?,
+        ) {
+            (true, false) => Ok(None),
+            (false, true) => Ok(Some(newest_number + 1)),
+            _ => bail!(
+                "cannot tell whether {} is older than generation {newest_number}: move it and its bundle to another \
+                 export directory",
+                metadata_file.display()
+            ),
+        }
+    }
+
+    /// Returns the directory of the one of `numbers` that has the metadata of the earlier release, which includes its bundle's checksum.
+    fn find_migrated_directory(&self, numbers: &[u64]) -> Result<Option<PathBuf>> {
+        let read_metadata = |export: &LegacyExport| {
+            let path = export.get_path("json");
+            fs::read(&path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        let metadata = read_metadata(&self.get_legacy_export())?;
+        for directory in numbers.iter().rev().map(|number| self.get_generation_directory(*number)) {
+            let migrated_export = LegacyExport::from_generation_directory(&directory);
+            if migrated_export.has_metadata()? && read_metadata(&migrated_export)? == metadata {
+                return Ok(Some(directory));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns whether the modification times prove that `path` was written after the directory of `number`.
+    fn is_modified_after(&self, path: &Path, number: u64) -> Result<bool> {
+        let directory = self.get_generation_directory(number);
+        let migrated_export = LegacyExport::from_generation_directory(&directory);
+        if migrated_export.has_metadata()? {
+            return Ok(
+                read_modification_time(path)? > read_modification_time(&migrated_export.get_path("json"))?
+            );
+        }
+        let (time, generation) =
+            (read_modification_time(path)?, Generation::read_directory(number, directory)?);
+        Ok(read_original_manifest_time(&generation)?.is_some_and(|manifest_time| time > manifest_time))
+    }
+
+    /// Returns whether the modification times prove that the generation `number` was incomplete at `time`, without its
+    /// manifest. The `earlier` generation shows whether those times are the original ones, and bounds their error.
+    pub fn is_written_after(&self, number: u64, time: SystemTime, earlier: &Generation) -> Result<bool> {
+        // An export writes this file before it dates the generation.
+        let path = self.get_generation_directory(number).join(REF_CHANGES_FILE);
+        Ok(earlier.manifest_xxh3_128.is_some()
+            && is_path_present(&path)?
+            && read_original_manifest_time(earlier)?.is_some()
+            && read_modification_time(&path)? > time + MAX_MANIFEST_WRITE_DELAY)
+    }
+
+    /// Returns whether a release from 0.7.0 on has written a generation.
+    pub fn has_manifest(&self) -> Result<bool> {
+        for number in self.list_directory_numbers()? {
+            if is_path_present(&self.get_generation_directory(number).join(MANIFEST_FILE))? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the numbers of all generations in ascending order.
@@ -157,17 +247,19 @@ impl<'a> GenerationStore<'a> {
         }
     }
 
+    /// Verifies each manifest, and its link to its parent.
     pub fn read_chain(&self, last_number: u64) -> Result<Chain> {
-        let (mut generations, mut next_number) = (Vec::new(), Some(last_number));
-        while let Some(number) = next_number {
-            let generation = self.read_generation(number)?;
-            next_number = generation.manifest.parent;
+        let mut generations = vec![self.read_generation(last_number)?];
+        while let Some(child) = generations.last()
+            && let Some(number) = child.manifest.parent
+        {
+            let (parent, expected) = (self.read_generation(number)?, &child.manifest.parent_xxh3_128);
             ensure!(
-                next_number < Some(number),
-                "the parent of {} does not precede it",
-                generation.directory.display()
+                expected.is_none() || *expected == parent.manifest_xxh3_128,
+                "the manifest of generation {number} differs from parent_xxh3_128 of {}",
+                child.directory.display()
             );
-            generations.push(generation);
+            generations.push(parent);
         }
         generations.reverse();
         Ok(Chain(generations))
@@ -180,13 +272,28 @@ impl<'a> GenerationStore<'a> {
         name.and_then(|name| RepositoryName::parse_str(&name).ok()).unwrap_or_else(|| self.name.clone())
     }
 
-    /// Waits for the other writers of the store, and removes what a killed one has left.
+    /// Waits for the other writers of the store.
     pub fn lock_store(
         &'a self,
         directory_lock: &'a DirectoryLock,
         bar: &ProgressBar,
     ) -> Result<StoreWriter<'a>> {
-        let _lock = directory_lock.lock_item(self.name.as_str(), bar)?;
+        self.create_writer(Some(directory_lock.lock_item(self.name.as_str(), bar)?))
+    }
+
+    /// Waits for the other writers of the store, also on a full disk, and calls `remove_files`.
+    pub fn run_removal<T>(
+        &'a self,
+        directory_lock: &DirectoryLock,
+        bar: &ProgressBar,
+        remove_files: impl FnOnce(&StoreWriter) -> Result<T>,
+    ) -> Result<T> {
+        directory_lock
+            .run_exclusively_if_full(self.name.as_str(), bar, || remove_files(&self.create_writer(None)?))
+    }
+
+    /// Removes what a killed writer has left. Without `lock`, the caller excludes the other writers.
+    fn create_writer(&'a self, lock: Option<ItemLock<'a>>) -> Result<StoreWriter<'a>> {
         let staging_directory =
             self.owner_directory.join(format!("{TEMPORARY_FILE_PREFIX}{}@staging", self.stem));
         match fs::remove_dir_all(&staging_directory) {
@@ -194,10 +301,10 @@ impl<'a> GenerationStore<'a> {
             result => result.with_context(|| format!("cannot remove {}", staging_directory.display()))?,
         }
         // A killed writer may not have synced its last rename, on which this one relies.
-        if self.directory.try_exists()? {
+        if is_path_present(&self.directory)? {
             sync_path(&self.directory)?;
         }
-        Ok(StoreWriter { store: self, staging_directory, _lock })
+        Ok(StoreWriter { store: self, staging_directory, _lock: lock })
     }
 }
 
@@ -206,7 +313,7 @@ pub(super) struct StoreWriter<'a> {
     pub store: &'a GenerationStore<'a>,
     /// Holds a generation that is being written or deleted.
     staging_directory: PathBuf,
-    _lock: ItemLock<'a>,
+    _lock: Option<ItemLock<'a>>,
 }
 
 impl StoreWriter<'_> {
@@ -215,19 +322,35 @@ impl StoreWriter<'_> {
         let legacy_export = self.store.get_legacy_export();
         if let Some(number) = self.store.find_legacy_number()? {
             self.publish_directory(number, |directory| {
-                Ok(legacy_export.duplicate_files(&LegacyExport::from_generation_directory(directory))?)
+                legacy_export.duplicate_files(&LegacyExport::from_generation_directory(directory))
             })?;
         }
-        // Every export completes an interrupted move first, so files beside a later generation are not its remains.
-        let newest_number = self.store.list_directory_numbers()?.pop();
-        let is_native = |number| self.store.get_generation_directory(number).join(MANIFEST_FILE).exists();
-        if !newest_number.is_none_or(is_native) {
+        self.remove_migrated_files()
+    }
+
+    /// Removes the files of an earlier release that a generation has too. They would outlast its pruning.
+    pub fn remove_migrated_files(&self) -> Result<()> {
+        let legacy_export = self.store.get_legacy_export();
+        let numbers = self.store.list_directory_numbers()?;
+        let directory = match legacy_export.has_metadata()? {
+            true if self.store.find_legacy_number()?.is_some() => None,
+            true => self.store.find_migrated_directory(&numbers)?,
+            // Every export completes an interrupted move first, so files beside a later generation are not its remains.
+            false => numbers.last().map(|number| self.store.get_generation_directory(*number)),
+        };
+        let Some(directory) = directory else { return Ok(()) };
+        let migrated_export = LegacyExport::from_generation_directory(&directory);
+        if migrated_export.has_metadata()? {
+            // Release 0.7.0 may have published an incomplete copy.
+            legacy_export
+                .compare_files(&migrated_export)
+                .context("the files of an earlier release are kept: move them to another export directory")?;
             legacy_export.remove_files()?;
         }
         Ok(())
     }
 
-    /// Durably adds the files that `write_files` creates in its argument, and returns the number of the generation.
+    /// Adds the files that `write_files` creates and syncs in its argument, and returns the number of the generation.
     pub fn add_generation(&self, write_files: impl FnOnce(&Path) -> Result<()>) -> Result<u64> {
         let number = self.store.list_numbers()?.last().map_or(1, |number| number + 1);
         self.publish_directory(number, write_files).map(|()| number)
@@ -243,7 +366,6 @@ impl StoreWriter<'_> {
         create_directory(staging_directory)?;
         // The caller may try again.
         write_files(staging_directory).inspect_err(|_| _ = fs::remove_dir_all(staging_directory))?;
-        fs::read_dir(staging_directory)?.try_for_each(|entry| sync_path(&entry?.path()))?;
         create_directory(&store.directory)?;
         [staging_directory, &store.owner_directory, store.export_directory]
             .into_iter()
