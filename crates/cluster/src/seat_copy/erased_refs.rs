@@ -4,10 +4,12 @@
 //! update, so it is saved and reported. See `journal/bugs/b254-excluded-bundles-and-erasure.md`.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use refquorum_replication::Registers;
+use refquorum_storage::Storage;
 use refquorum_types::{ClusterVersion, NodeId, ObjectId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 
@@ -16,18 +18,19 @@ use crate::membership::MembershipDriver;
 use crate::repository::history::erased_values::{hash_value, list_erased_values};
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::erasure_counts::read_collected_count;
+use crate::tables::history::entries::visit_history_oids;
 use crate::tables::registers::horizon::Horizon;
 
 const PAGE_LENGTH: usize = 4096;
 
 /// Asks for the receiver's erasure count, and for each name, version and oid whether an erasure has removed that
-/// value and the receiver has the objects of its successor. Needs cluster version 7.
+/// value, and the receiver has its successor and can read all values of the repository. Needs cluster version 7.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FindErasedValues(RepositoryId, Vec<(RefName, u64, ObjectId)>);
 
 impl Rpc for FindErasedValues {
     const PATH: &'static str = "/find-erased-values";
-    const TIMEOUT: Duration = Duration::from_mins(2);
+    const TIMEOUT: Duration = Duration::from_hours(2);
     type Service = MembershipDriver;
     type Response = (u64, Vec<bool>);
 
@@ -43,13 +46,32 @@ impl Rpc for FindErasedValues {
             erased_values.retain(|value| value.successor.is_none_or(|oid| !pin.get_missing().contains(&oid)));
             let hashes = BTreeSet::from_iter(erased_values.iter().map(|value| value.hash));
             let is_erased = |(name, version, oid)| hashes.contains(&hash_value(&name, version, oid));
-            Ok((
-                Horizon::from_registers(&registers).erasure_count,
-                values.into_iter().map(is_erased).collect(),
-            ))
+            let mut results = Vec::from_iter(values.into_iter().map(is_erased));
+            // The same applies to the objects that an erased value shares with an unreadable one.
+            if results.contains(&true)
+                && !can_read_all_values(&reader.context.storage, &repository, &registers)?
+            {
+                results.fill(false);
+            }
+            Ok((Horizon::from_registers(&registers).erasure_count, results))
         };
         driver.context.run_blocking(find_values).await
     }
+}
+
+/// Verifies the objects of the refs and of the history. Blocks.
+fn can_read_all_values(
+    storage: &Storage,
+    repository: &RepositoryId,
+    registers: &Registers,
+) -> io::Result<bool> {
+    let mut roots =
+        Vec::from_iter(registers.iterate_prefix("").filter_map(|(_, register)| register.get_oid()));
+    visit_history_oids(storage, repository, &mut |oids| {
+        roots.extend(oids);
+        Ok(())
+    })?;
+    Ok(storage.open_objects(repository).list_unreadable_roots(&roots)?.is_empty())
 }
 
 impl MembershipDriver {
