@@ -28,12 +28,14 @@ Three interactions were not in the model, because every reboot used to change th
 ## Simulation
 
 `crates/membership/src/tickets/tests.rs` runs the production state on 5, 6 and 12 nodes with 1, 3 and 6 groups and no marks. It requires that a voter
-has every vote of its storage id. Seven mutations each cause a stale vote. A scripted case covers grantors that are restored between the rounds.
+has every vote of its storage id. Eight mutations each cause a stale vote. A scripted case covers grantors that are restored between the rounds.
 
 Wrong guess: with 8 nodes and 70% of the peers reachable, 5,000 schedules did not detect redemption by a single group. With 12 nodes and rounds that
 reach 40%, they do.
 
-The whole-node simulation has the faults `OrderlyReboot` and `TicketReuse`, and four scripted sequences. The `ExecStop` line has not run under systemd.
+`boot_order_tests.rs` checks which groups serve after every boot order.
+
+The whole-node simulation has the faults `OrderlyReboot` and `TicketReuse`, and five scripted sequences. The `ExecStop` line has not run under systemd.
 
 ## Unfinished
 

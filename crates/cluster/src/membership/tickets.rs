@@ -18,6 +18,8 @@ use crate::rpc::{Rpc, RpcResult, Service};
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The time in which running peers connect and complete two rounds. A node keeps its continuity id for that long.
 const GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// The time for which a group that a merge would restore waits for the machines that are still booting.
+const BOOT_TIMEOUT: Duration = Duration::from_secs(15);
 pub(super) const REDEMPTION_JOB: JobSpec = JobSpec::new("ticket_redemption");
 
 /// The response follows the sync of the grant.
@@ -33,6 +35,26 @@ impl Rpc for GrantTicket {
     async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Option<Grant>> {
         let own_nonce = driver.get_process_nonce();
         Ok(driver.update_state(move |state| state.grant_ticket(self.0, own_nonce)).await)
+    }
+}
+
+/// The times since which every attempt has advised to discard the ticket.
+#[derive(Default)]
+pub(super) struct DiscardTimes {
+    immediate_since: Option<Instant>,
+    /// Covers both kinds of advice.
+    delayed_since: Option<Instant>,
+}
+
+impl DiscardTimes {
+    /// Returns whether the node discards its ticket now.
+    fn record_step(&mut self, step: RedemptionStep) -> bool {
+        let update_time = |since: &mut Option<Instant>, is_advised: bool, timeout| {
+            *since = is_advised.then(|| since.unwrap_or_else(Instant::now));
+            since.is_some_and(|time| time.elapsed() >= timeout)
+        };
+        update_time(&mut self.immediate_since, step == RedemptionStep::Discard, GRACE_PERIOD)
+            | update_time(&mut self.delayed_since, step != RedemptionStep::Retry, BOOT_TIMEOUT)
     }
 }
 
@@ -65,8 +87,7 @@ impl MembershipDriver {
         join_all(calls).await.into_iter().flatten().collect()
     }
 
-    /// The state is the time since which every attempt has resulted in [`RedemptionStep::Discard`].
-    pub(super) async fn run_redemption(self: &Arc<Self>, job: &mut Job<Option<Instant>>) -> JobResult {
+    pub(super) async fn run_redemption(self: &Arc<Self>, job: &mut Job<DiscardTimes>) -> JobResult {
         let (context, membership) = (&*self.context, &self.context.membership);
         let Some(ticket) = membership.get_view().state.tickets.pending_ticket.clone() else {
             return Ok(NextStep::Never);
@@ -88,15 +109,14 @@ impl MembershipDriver {
                 tracing::info!("the peers have granted the shutdown ticket");
                 self.update_state(move |state| state.redeem_ticket(random_id)).await;
             }
-            RedemptionStep::Discard => {
-                if job.state.get_or_insert_with(Instant::now).elapsed() >= GRACE_PERIOD {
+            step => {
+                if job.state.record_step(step) {
                     tracing::warn!(
                         "the peers have not granted the shutdown ticket; merging from them before voting"
                     );
                     self.update_state(move |state| state.discard_ticket(random_id)).await;
                 }
             }
-            RedemptionStep::Retry => job.state = None,
         }
         Ok(NextStep::After(RETRY_INTERVAL))
     }

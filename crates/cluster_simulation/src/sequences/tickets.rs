@@ -47,6 +47,15 @@ fn site_reboots_beside_a_dead_node() {
     });
 }
 
+/// The first machines redeem their tickets before the last ones boot, and then refuse those of the last ones.
+#[test]
+fn large_site_reboots_beside_a_node_that_has_just_failed() {
+    run_sequence(&["east-3", "east-4", "east-5", "east-6"], 30, async |simulation| {
+        let names = ["east-1", "east-2", "east-3", "east-4", "east-5", "east-6"];
+        simulation.reboot_beside_dead_nodes(&["far-1"], Duration::ZERO, &names).await
+    });
+}
+
 #[test]
 fn all_nodes_reboot_beside_a_node_that_has_just_failed() {
     run_sequence(&[], 2, async |simulation| {

@@ -3,6 +3,8 @@
 //! A data directory with a ticket has every vote that its node cast before the ticket's first redemption. The peers
 //! prevent a second one, so a restored image of that directory does not vote.
 
+#[cfg(test)]
+mod boot_order_tests;
 mod redemption;
 #[cfg(test)]
 mod tests;

@@ -2,10 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use refquorum_types::{GroupId, NodeId, QUORUM_SIZE};
+use refquorum_types::{GroupId, NodeId, QUORUM_SIZE, SEAT_COUNT};
 
 use super::{Grant, ShutdownTicket};
 use crate::{PeerObserver, SYSTEM_GROUP, View};
+
+/// Half of the most peers that a ticket lists for a group, so this many have a peer in common with every majority.
+const MIN_GRANT_COUNT: usize = SEAT_COUNT / 2;
 
 /// The responses of one round. `None` is a refusal, and a peer that did not respond is absent.
 pub type GrantResponses = BTreeMap<NodeId, Option<Grant>>;
@@ -14,6 +17,8 @@ pub type GrantResponses = BTreeMap<NodeId, Option<Grant>>;
 pub enum RedemptionStep {
     Redeem,
     Discard,
+    /// The ticket may still be granted, but a group that a merge would restore has no majority until then.
+    DiscardAfterTimeout,
     Retry,
 }
 
@@ -39,39 +44,53 @@ impl View {
             (first.nonce == second.nonce && second.map_version <= self.state.get_map_version())
                 .then_some(second)
         };
-        // An earlier quorum shares one verified grantor with this one, or two occupants.
+        let has_refused = |peer: &NodeId| matches!(rounds[1].get(peer), Some(None));
+        // A peer that has granted or refused this request refuses every later one, unless it is rolled back. Each
+        // quorum has a majority of such peers, and its grantors include one verified or two other occupants of them.
         let has_quorum = |group, peers: &[NodeId]| {
             let verified_count =
                 peers.iter().filter_map(find_grant).filter(|grant| grant.is_verified).count();
             let occupants = peers.iter().filter(|peer| self.find_since_epoch(group, **peer).is_some());
             2 * verified_count > peers.len()
+                || (verified_count >= MIN_GRANT_COUNT && peers.iter().any(has_refused))
                 || (self.find_since_epoch(group, self.node_id).is_some()
                     && occupants.filter_map(find_grant).count() >= peers.len().min(QUORUM_SIZE))
         };
-        let can_reach_quorum = |_, peers: &[NodeId]| {
-            2 * peers.iter().filter(|peer| !matches!(rounds[1].get(peer), Some(None))).count() > peers.len()
-        };
+        let may_have_majority =
+            |_, peers: &[NodeId]| 2 * peers.iter().filter(|peer| !has_refused(peer)).count() > peers.len();
         if ticket.test_most_groups(has_quorum) {
             RedemptionStep::Redeem
-        } else if !ticket.test_most_groups(can_reach_quorum) || self.can_merge_all_seats(observer) {
+        } else if !ticket.test_most_groups(may_have_majority) {
             RedemptionStep::Discard
         } else {
-            RedemptionStep::Retry
+            self.select_merge_step(observer)
         }
     }
 
-    /// Returns whether the node could register a new storage id, and merge each of its seats.
-    fn can_merge_all_seats(&self, observer: &impl PeerObserver) -> bool {
-        let Some(map) = &self.state.map else { return false };
+    /// Compares the wait for further grants with what the node could merge under a new storage id.
+    fn select_merge_step(&self, observer: &impl PeerObserver) -> RedemptionStep {
+        let Some(map) = &self.state.map else { return RedemptionStep::Retry };
         let lost_nodes = &map.lost_nodes | &self.state.list_declared_nodes();
-        self.joining_groups.iterate_groups().chain([SYSTEM_GROUP]).all(|group| {
+        let has_majority = |group: GroupId| {
             let seats = map.groups[group.0 as usize].seats.iter();
             seats.filter(|seat| self.is_voter(observer, group, seat.node)).count() >= QUORUM_SIZE
-                || map
-                    .list_members(group)
-                    .difference(&lost_nodes)
-                    .all(|node| self.is_reachable(observer, *node))
-        })
+        };
+        let has_all_members = |group| {
+            map.list_members(group).difference(&lost_nodes).all(|node| self.is_reachable(observer, *node))
+        };
+        let can_merge = |group| has_majority(group) || has_all_members(group);
+        // A restart of the system group also needs the members without a seat.
+        let system_group = map.list_members(SYSTEM_GROUP).contains(&self.node_id).then_some(SYSTEM_GROUP);
+        let list_groups = || self.joining_groups.iterate_groups().chain(system_group);
+        if !can_merge(SYSTEM_GROUP) {
+            RedemptionStep::Retry
+        } else if list_groups().all(can_merge) {
+            RedemptionStep::Discard
+        } else if list_groups().any(|group| !has_majority(group) && has_all_members(group)) {
+            RedemptionStep::DiscardAfterTimeout
+        } else {
+            RedemptionStep::Retry
+        }
     }
 
     /// Returns whether a reachable peer may still need a grant under this node's current continuity id.

@@ -21,6 +21,7 @@ enum Mutation {
     TrustUnverifiedGrantor,
     WitnessOverridesTicket,
     RedeemByOneGroup,
+    SilenceIsRefusal,
 }
 
 #[derive(Clone, Default)]
@@ -186,7 +187,11 @@ impl Simulation {
             let selected_group = self.generator.random_range(0..self.map.groups.len());
             ticket.group_peers.retain(|group, _| group.0 as usize == selected_group);
         }
+        let silent_nodes = (self.mutation == Some(Mutation::SilenceIsRefusal)).then(|| self.list_nodes());
         let machine = self.get_machine(node);
+        for peer in silent_nodes.into_iter().flatten() {
+            machine.rounds[machine.round_index].entry(peer).or_insert(None);
+        }
         machine.round_index ^= 1;
         if machine.round_index == 0 {
             match view.select_redemption_step(&IsolatedObserver, &std::mem::take(&mut machine.rounds)) {
@@ -194,7 +199,9 @@ impl Simulation {
                     machine.disk.state.redeem_ticket(random_id);
                     self.redemption_count += 1;
                 }
-                RedemptionStep::Discard => machine.disk.state.discard_ticket(random_id),
+                RedemptionStep::Discard | RedemptionStep::DiscardAfterTimeout => {
+                    machine.disk.state.discard_ticket(random_id)
+                }
                 RedemptionStep::Retry => {}
             }
             self.cast_vote(node);
@@ -289,6 +296,7 @@ fn each_mutation_causes_a_stale_vote() {
         TrustUnverifiedGrantor,
         WitnessOverridesTicket,
         RedeemByOneGroup,
+        SilenceIsRefusal,
     ];
     mutations.retain(|mutation| !(0..5000).any(|seed| run_schedule(seed, Some(*mutation)).has_stale_vote));
     assert_eq!(mutations, [], "undetected mutations");
