@@ -94,16 +94,24 @@ impl ClusterMap {
     /// Marks `node` dead. Its seats wait for no timeout, even if it is declared lost.
     pub fn replace_node(&self, node: NodeId) -> Result<Self, PlacementError> {
         let mut map = self.mark_node_dead(node)?;
-        if map.lost_nodes.contains(&node) && map.cluster_version >= ClusterVersion::V7 {
-            map.replaced_nodes.insert(node);
-        }
+        map.record_replacement(node);
         Ok(map)
     }
 
+    fn record_replacement(&mut self, node: NodeId) {
+        if self.lost_nodes.contains(&node) && self.cluster_version >= ClusterVersion::V7 {
+            self.replaced_nodes.insert(node);
+        }
+    }
+
     /// Marks `node` dead, and lets merges proceed without it until `replace_storage`.
+    /// The seats of a node that is dead already still wait for no timeout.
     pub fn declare_node_lost(&self, node: NodeId) -> Result<Self, PlacementError> {
         let mut map = self.mark_node_dead(node)?;
-        map.lost_nodes.insert(node);
+        let was_dead = self.nodes[self.find_node_index(node)?].state == NodeState::Dead;
+        if map.lost_nodes.insert(node) && was_dead {
+            map.record_replacement(node);
+        }
         Ok(map)
     }
 

@@ -83,6 +83,15 @@ fn exceeds_the_share_limit_only_after_the_timeout_or_a_replacement() {
 }
 
 #[test]
+fn keeps_a_replacement_that_precedes_the_declaration() {
+    let (before, node) = (create_map(&[4, 4, 2]), get_node_id(0, 0));
+    for (first, expected_count) in [(before.replace_node(node), 0), (before.declare_node_lost(node), 128)] {
+        let map = first.unwrap().declare_node_lost(node).unwrap();
+        assert_eq!(count_seats(&run_steps(map, &PREPARED, &Default::default()))[&node], expected_count);
+    }
+}
+
+#[test]
 fn moves_no_seat_of_a_site_whose_nodes_return_one_by_one() {
     let (before, nodes) = (create_map(&[8, 8, 4]), (0..8).map(|index| get_node_id(0, index)));
     let mut map = nodes.clone().fold(before.clone(), |map, node| map.declare_node_lost(node).unwrap());
