@@ -232,3 +232,12 @@ fn serves_every_metric_and_label_that_the_alert_rules_and_the_guide_name() {
         }
     }
 }
+
+/// The `systemctl` of any user but root needs D-Bus, which stops concurrently with the node.
+#[test]
+fn unit_detects_a_machine_shutdown_as_root() {
+    let mut lines = include_str!("../../deploy/refquorum.service").lines();
+    let command = lines.find_map(|line| line.strip_prefix("ExecStop=")).unwrap();
+    assert_contains(command.split_once('/').unwrap().0, "+");
+    assert_contains(command, "systemctl is-system-running");
+}
