@@ -57,6 +57,7 @@ mod membership_commands;
 mod misdated_changes;
 mod monitoring;
 mod moving_refs;
+mod node_health;
 mod node_process;
 mod other_clients;
 mod outcomes;

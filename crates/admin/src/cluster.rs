@@ -161,11 +161,14 @@ struct NodeReport {
     stored_bytes: u64,
     available_bytes: u64,
     version: Option<String>,
+    #[serde(default)]
+    has_stalled_disk: bool,
 }
 
 impl NodeStatus {
     fn get_health(&self) -> &'static str {
         match &self.report {
+            Some(report) if report.has_stalled_disk => "stalled",
             Some(report) if report.missing_repository_count > 0 => "incomplete",
             Some(report) if report.is_ready => "ready",
             Some(report)

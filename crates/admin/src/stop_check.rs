@@ -12,6 +12,8 @@ struct StopCheck {
     can_stop: bool,
     groups: Vec<u32>,
     nonvoting_nodes: Vec<String>,
+    #[serde(default)]
+    causes: Vec<String>,
 }
 
 pub(crate) fn check_stop(client: &Client, output: Output, node_names: &[String]) -> Result<()> {
@@ -22,7 +24,8 @@ pub(crate) fn check_stop(client: &Client, output: Output, node_names: &[String])
     }
     let mut message = format!("{} of the groups would have no majority without {names}", check.groups.len());
     if !check.nonvoting_nodes.is_empty() {
-        message += &format!("; unreachable or not voting in them: {}", check.nonvoting_nodes.join(", "));
+        message += &format!("; unhealthy or not voting in them: {}", check.nonvoting_nodes.join(", "));
     }
+    check.causes.iter().for_each(|cause| message += &format!("; {cause}"));
     bail!(message)
 }

@@ -27,8 +27,9 @@ use self::diverged_names::DivergedNames;
 use self::incomplete_replicas::IncompleteReplicas;
 use crate::cluster_clock::ClusterClock;
 use crate::cluster_view::Membership;
+use crate::cluster_view::health::Health;
 use crate::cluster_view::peer_load::PeerLoads;
-use crate::cluster_view::relays::PeerConnectivity;
+use crate::cluster_view::relays::{MajorityCache, PeerConnectivity};
 use crate::disk_stall::LogProgress;
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::{BlockingPool, Environment, Executor, PeerNetwork, TaskHandle};
@@ -83,6 +84,8 @@ pub struct NodeContext {
     pub(crate) transport: Arc<dyn PeerNetwork>,
     pub(crate) membership: Membership,
     pub(crate) peer_connectivity: PeerConnectivity,
+    pub(crate) health: Health,
+    pub(crate) majority_cache: MajorityCache,
     pub(crate) peer_loads: PeerLoads,
     pub(crate) log_progress: LogProgress,
     pub(crate) diverged_names: DivergedNames,
@@ -136,6 +139,8 @@ impl NodeContext {
             transport,
             membership,
             peer_connectivity: PeerConnectivity::default(),
+            health: Health::default(),
+            majority_cache: MajorityCache::default(),
             peer_loads: PeerLoads::default(),
             log_progress: LogProgress::default(),
             key_fingerprints: ArcSwap::default(),

@@ -17,7 +17,7 @@ pub(crate) struct LogProgress(Mutex<Option<(LogPosition, Instant)>>);
 
 impl NodeContext {
     /// Every heartbeat calls this, and so samples the log.
-    pub fn has_stalled_disk(&self) -> bool {
+    pub(crate) fn has_stalled_disk(&self) -> bool {
         let (mut sample, position) = (self.log_progress.0.lock(), self.storage.get_durable_position());
         sample.take_if(|(earlier_position, _)| *earlier_position != position);
         position < self.storage.get_last_position()

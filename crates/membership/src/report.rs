@@ -49,6 +49,11 @@ impl Report {
     pub fn is_voting(&self, group: GroupId) -> bool {
         self.can_vote && !self.nonvoting_groups.contains_group(group)
     }
+
+    /// Returns whether [`Self::is_voting`] has the same results for both reports.
+    pub fn has_same_votes(&self, other: &Self) -> bool {
+        (self.can_vote, &self.nonvoting_groups) == (other.can_vote, &other.nonvoting_groups)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,7 +71,8 @@ pub enum ReportClass {
 
 /// What the host knows of the other nodes.
 pub trait PeerObserver {
-    /// Returns whether `node` is responsive, belongs to no other cluster, and its last report satisfies `predicate`.
+    /// Returns whether `node` is responsive, has no stalled disk, belongs to no other cluster, and its last report
+    /// satisfies `predicate`.
     fn test_peer(&self, node: NodeId, predicate: impl FnOnce(&Report) -> bool) -> bool;
 }
 

@@ -269,9 +269,8 @@ fn check_running(server: &Server) -> Result<()> {
 
 fn check_serving(server: &Server) -> Result<Response> {
     let context = &server.cluster.context;
-    check_running(server)?;
-    if context.has_stalled_disk() {
-        return Err(ClusterError::Overloaded("the disk of this node is stalled".into()).into());
+    if let Some(problem) = context.find_own_health_problem().filter(|problem| problem.prevents_serving()) {
+        return Err(Error::from_overload(format_args!("this node {problem}")));
     }
     if !context.is_serving() {
         return Err(

@@ -114,6 +114,7 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         () = wait_for_stop_signal() => {}
     }
     tracing::info!("shutting down");
+    server.cluster.context.announce_shutdown();
     // The requests of clients may need calls from peers.
     let drain_all_requests = async {
         server.shutdown.drain_requests(&server.connections).await;
@@ -130,6 +131,10 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     server.cluster.stop_node().await;
     if tokio::time::timeout(Duration::ZERO, machine_shutdowns.recv()).await.is_ok() {
         server.cluster.write_shutdown_ticket().await;
+    } else {
+        tracing::info!(
+            "no SIGUSR1 has announced a shutdown of the machine, so the node writes no shutdown ticket"
+        );
     }
     Ok(())
 }

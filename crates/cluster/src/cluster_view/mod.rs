@@ -1,6 +1,7 @@
 //! What this node knows of the cluster: the adopted map and revocations, its marks, and the reports of its peers.
 //! The module `membership` changes it.
 
+pub(crate) mod health;
 pub(crate) mod marks;
 pub(crate) mod peer_load;
 pub(crate) mod peers;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -21,6 +21,8 @@ const FOREIGN_PEER_LIFETIME: Duration = Duration::from_secs(10);
 
 pub(crate) struct Peers {
     pub(crate) reports: RwLock<HashMap<NodeId, (Report, ReportClass)>>,
+    /// Rises with each change of `reports` that affects the groups in which a peer votes.
+    pub(crate) vote_revision: AtomicU64,
     /// The continuity id in the latest report of each peer, with the time of that report.
     pub(crate) continuity_ids: Mutex<BTreeMap<NodeId, (u64, Instant)>>,
     pub(crate) marks: Mutex<BTreeMap<NodeId, Mark>>,
@@ -36,12 +38,23 @@ impl Peers {
     pub fn load_stored(storage: &Storage) -> io::Result<Self> {
         Ok(Self {
             reports: RwLock::default(),
+            vote_revision: AtomicU64::new(0),
             continuity_ids: Mutex::default(),
             marks: Mutex::new(read_metadata(storage, PEER_MARKS_KEY)?.unwrap_or_default()),
             address_overrides: Mutex::default(),
             has_seen_foreign_peer: AtomicBool::new(false),
             foreign_contact_times: Mutex::default(),
         })
+    }
+
+    pub fn record_report(&self, peer: NodeId, report: Report, class: ReportClass) {
+        let mut reports = self.reports.write();
+        let is_unchanged =
+            |(old, old_class): &(Report, _)| old.has_same_votes(&report) && *old_class == class;
+        if !reports.get(&peer).is_some_and(is_unchanged) {
+            self.vote_revision.fetch_add(1, Ordering::Release);
+        }
+        reports.insert(peer, (report, class));
     }
 
     /// Returns whether `node` is a peer in this cluster whose latest report satisfies `predicate`.
@@ -117,6 +130,6 @@ impl Membership {
 
 impl PeerObserver for NodeContext {
     fn test_peer(&self, node: NodeId, predicate: impl FnOnce(&Report) -> bool) -> bool {
-        self.is_node_responsive(node) && self.membership.peers.test_report(node, predicate)
+        self.is_node_available(node) && self.membership.peers.test_report(node, predicate)
     }
 }

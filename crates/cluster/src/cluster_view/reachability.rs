@@ -51,6 +51,16 @@ impl NodeContext {
         map.ok_or_else(|| Error::NoQuorum("this node has not joined the cluster yet".into()))
     }
 
+    /// Like [`Self::require_map`], but fails unless the map lists this node, which otherwise gets neither heartbeats
+    /// nor every later map.
+    pub(crate) fn require_listing_map(&self) -> Result<Arc<ClusterMap>> {
+        let map = self.require_map()?;
+        match map.get_node(self.node_id) {
+            Some(_) => Ok(map),
+            None => Err(Error::NoQuorum(format!("node {:?} is not in the cluster map", self.config.name))),
+        }
+    }
+
     /// Returns this node if it votes in `group`, then the responsive replicas. Without a majority, this node follows those
     /// that report one.
     pub(crate) fn list_coordinators(&self, group: GroupId) -> impl Iterator<Item = NodeId> + use<> {
@@ -65,10 +75,12 @@ impl NodeContext {
         nodes.into_iter()
     }
 
-    /// Returns whether the node votes in every seat that it holds by the latest reported map, and reaches a majority of each group.
+    /// Returns whether the node votes in every seat that it holds by the latest reported map, has no stalled disk, and
+    /// reaches a majority of each group.
     pub fn is_ready(&self) -> bool {
         let view = self.membership.view.load_full();
         view.can_vote()
+            && self.is_node_available(self.node_id)
             && view.joining_groups.is_empty()
             && view.voting_groups.iterate_groups().all(|group| self.reaches_majority(group))
             // The reports that have counted towards a majority precede this check.

@@ -3,26 +3,29 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use refquorum_membership::ReportClass;
 use refquorum_types::{Group, GroupId, NodeId, QUORUM_SIZE, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, NodeContext, Result};
 
-/// The number of evenly spaced groups from which a node judges whether it reaches most groups.
-const SAMPLED_GROUP_COUNT: usize = 15;
 const STALL_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The part of a heartbeat that tells what its sender reaches. The default is that of a healthy cluster.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Connectivity {
     /// Sorted.
-    unresponsive_nodes: Vec<NodeId>,
+    pub unresponsive_nodes: Vec<NodeId>,
     /// The sender reaches no majority of voters in most groups.
     lacks_majority: bool,
-    has_stalled_disk: bool,
+    pub has_stalled_disk: bool,
 }
 
 impl Connectivity {
@@ -70,9 +73,21 @@ impl PeerConnectivity {
     }
 }
 
+/// Everything on which the set of groups without a majority depends.
+#[derive(PartialEq, Eq)]
+struct MajorityInputs {
+    view_revision: u64,
+    vote_revision: u64,
+    available_peers: Vec<NodeId>,
+}
+
+/// The last result of `NodeContext::list_groups_without_majority`, which each heartbeat and `/servingz` need.
+#[derive(Default)]
+pub(crate) struct MajorityCache(Mutex<Option<(MajorityInputs, Arc<[Group]>)>>);
+
 impl NodeContext {
     pub(crate) fn build_connectivity(&self) -> Connectivity {
-        let lacks_majority = !self.test_most_groups(|group| self.reaches_majority(group));
+        let lacks_majority = self.covers_most_groups(self.list_groups_without_majority().len());
         Connectivity {
             unresponsive_nodes: self.list_unresponsive_peers(),
             lacks_majority,
@@ -99,7 +114,16 @@ impl NodeContext {
     /// Returns whether the node can answer requests to most groups, itself or through a relay. A few groups without
     /// a majority must not take every node out of the load balancers.
     pub fn is_serving(&self) -> bool {
-        self.test_most_groups(|group| self.reaches_majority(group) || !self.list_relays(group).is_empty())
+        let groups = self.list_groups_without_majority();
+        if !self.covers_most_groups(groups.len()) {
+            return true;
+        }
+        let reports = self.peer_connectivity.0.load();
+        let relays =
+            reports.iter().filter(|(node, report)| !report.is_impaired() && self.is_node_available(**node));
+        let relays: Vec<_> = relays.map(|(_, report)| report).collect();
+        let lacks_relay = |group: &&Group| !relays.iter().any(|report| report.reaches_majority(group));
+        !self.covers_most_groups(groups.iter().filter(lacks_relay).count())
     }
 
     /// Fails with [`Error::Elsewhere`] if only a relay can serve a client's request to `group`.
@@ -162,10 +186,40 @@ impl NodeContext {
         relays.into_iter().map(|(_, node)| node).collect()
     }
 
-    fn test_most_groups(&self, predicate: impl Fn(GroupId) -> bool) -> bool {
-        let group_count = self.membership.get_map().map_or(0, |map| map.groups.len());
-        let sample_size = SAMPLED_GROUP_COUNT.min(group_count);
-        let groups = (0..sample_size).map(|index| GroupId((index * group_count / sample_size) as u32));
-        groups.filter(|group| predicate(*group)).nth(sample_size.saturating_sub(1) / 2).is_some()
+    /// Returns true before the node has a map.
+    fn covers_most_groups(&self, group_count: usize) -> bool {
+        self.membership.get_map().is_none_or(|map| 2 * group_count > map.groups.len())
+    }
+
+    /// Returns the groups of which fewer than three voters are available to this node.
+    fn list_groups_without_majority(&self) -> Arc<[Group]> {
+        let (view, peers) = (self.membership.view.load(), &self.membership.peers);
+        let Some(map) = &view.state.map else { return Arc::default() };
+        let nodes = map.nodes.iter().map(|node| node.id);
+        let inputs = MajorityInputs {
+            view_revision: view.revision,
+            vote_revision: peers.vote_revision.load(Ordering::Acquire),
+            available_peers: nodes
+                .filter(|node| *node != self.node_id && self.is_node_available(*node))
+                .collect(),
+        };
+        if let Some((_, groups)) = self.majority_cache.0.lock().as_ref().filter(|(old, _)| *old == inputs) {
+            return groups.clone();
+        }
+        let reports = peers.reports.read();
+        let available_reports: HashMap<_, _> = (inputs.available_peers.iter())
+            .filter_map(|node| Some((*node, reports.get(node)?)))
+            .filter(|(_, (_, class))| *class != ReportClass::ForeignCluster)
+            .collect();
+        let is_voter = |id, node| match node == self.node_id {
+            true => view.voting_groups.contains_group(id),
+            false => available_reports.get(&node).is_some_and(|(report, _)| report.is_voting(id)),
+        };
+        let groups = map.iterate_groups().filter(|(id, group)| {
+            group.seats.iter().filter(|seat| is_voter(*id, seat.node)).count() < QUORUM_SIZE
+        });
+        let groups: Arc<[Group]> = groups.map(|(_, group)| *group).collect();
+        *self.majority_cache.0.lock() = Some((inputs, groups.clone()));
+        groups
     }
 }

@@ -40,7 +40,7 @@ pub struct ClusterStatus {
     /// Whether no seat has to move, no declaration is pending, and every node that holds a seat votes in all of them
     /// under this map and has checked their names.
     pub is_settled: bool,
-    /// Unreachable nodes for which a group waits until they return or are declared lost.
+    /// Unreachable or stalled nodes for which a group waits until they return or are declared lost.
     pub awaited_nodes: Vec<String>,
     pub nodes: Vec<NodeStatus>,
     pub dedicated_groups: Vec<DedicatedGroup>,
@@ -88,6 +88,8 @@ pub struct NodeReport {
     /// The release of the binary, or `None` before 0.7.0.
     #[serde(with = "refquorum_types::added_field")]
     pub version: Option<String>,
+    #[serde(with = "refquorum_types::added_field")]
+    pub has_stalled_disk: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -124,6 +126,7 @@ impl Rpc for DescribeNode {
             stored_bytes: storage.log_bytes + storage.index_bytes + storage.data_bytes,
             available_bytes: context.storage.get_disk_space().available_bytes,
             version: Some(env!("CARGO_PKG_VERSION").into()),
+            has_stalled_disk: context.has_stalled_disk(),
         })
     }
 }
@@ -136,7 +139,7 @@ pub(crate) fn find_node(map: &ClusterMap, name: &str) -> Result<NodeId> {
 impl MembershipDriver {
     /// Describes the cluster by this node's map. This needs no majority.
     pub async fn describe_cluster(self: &Arc<Self>) -> Result<ClusterStatus> {
-        let map = self.context.require_map()?;
+        let map = self.context.require_listing_map()?;
         let mut seat_counts = foldhash::HashMap::<NodeId, usize>::default();
         for seat in map.groups.iter().flat_map(|group| &group.seats) {
             *seat_counts.entry(seat.node).or_default() += 1;
@@ -157,6 +160,7 @@ impl MembershipDriver {
             let is_voting = |report: &NodeReport| {
                 (report.map_version, report.voting_seat_count) == (map.version, node.seat_count)
                     && (report.missing_repository_count, report.unchecked_group_count) == (0, 0)
+                    && !report.has_stalled_disk
             };
             node.seat_count == 0 || node.report.as_ref().is_some_and(is_voting)
         };
@@ -246,7 +250,7 @@ impl MembershipDriver {
 
     /// Returns the version of this node's map, and the names of the occupants of each group that are not dead.
     pub fn list_routes(&self) -> Result<(u64, Vec<Vec<String>>)> {
-        let map = self.context.require_map()?;
+        let map = self.context.require_listing_map()?;
         let groups = map.groups.iter().map(|group| {
             let nodes = group.seats.iter().filter_map(|seat| map.get_node(seat.node));
             nodes.filter(|node| node.state != NodeState::Dead).map(|node| node.name.clone()).collect()

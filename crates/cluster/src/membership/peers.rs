@@ -51,7 +51,7 @@ impl MembershipDriver {
             membership.peers.continuity_ids.lock().insert(sender, (report.continuity_id, Instant::now()));
         }
         let is_voter = report.can_vote;
-        membership.peers.reports.write().insert(sender, (report, class));
+        membership.peers.record_report(sender, report, class);
         match class {
             ReportClass::Newer => drop(membership.newer_peer.send_replace(Some(sender))),
             ReportClass::ForeignCluster if is_voter && view.state.can_leave_cluster() => {

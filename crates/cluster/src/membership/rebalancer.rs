@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use refquorum_membership::{SYSTEM_GROUP, View};
 use refquorum_placement::{
     ClusterMap, ClusterObserver, MoveConstraints, MoveLimits, Node, PlacementError, ReplacementPolicy,
@@ -131,7 +131,10 @@ impl MembershipDriver {
         }
         let recorded =
             map.record_complete_copies(|group, node| view.has_complete_copy(&*self.context, group, node));
-        let observer = Observer { driver: self, view, unresponsive_since };
+        let is_unavailable =
+            |node: &NodeId| unresponsive_since.contains_key(node) || !self.context.is_node_available(*node);
+        let unavailable_nodes = map.nodes.iter().map(|node| node.id).filter(is_unavailable).collect();
+        let observer = Observer { driver: self, view, unavailable_nodes };
         Ok(recorded
             .as_ref()
             .unwrap_or(map)
@@ -144,12 +147,12 @@ struct Observer<'a> {
     driver: &'a MembershipDriver,
     view: &'a View,
     /// Fixed for one step, so that a node which recovers meanwhile is not taken for a draining voter.
-    unresponsive_since: &'a HashMap<NodeId, Instant>,
+    unavailable_nodes: HashSet<NodeId>,
 }
 
 impl ClusterObserver for Observer<'_> {
     fn is_responsive(&self, node: NodeId) -> bool {
-        !self.unresponsive_since.contains_key(&node)
+        !self.unavailable_nodes.contains(&node)
     }
 
     fn is_voting(&self, group: GroupId, node: NodeId) -> bool {

@@ -55,8 +55,7 @@ impl Rpc for DescribeSpace {
 impl MembershipDriver {
     /// Omits the nodes that do not answer.
     pub(super) async fn collect_spaces(self: &Arc<Self>, map: &ClusterMap) -> BTreeMap<NodeId, NodeSpace> {
-        let nodes =
-            map.nodes.iter().map(|node| node.id).filter(|node| self.context.is_node_responsive(*node));
+        let nodes = map.nodes.iter().map(|node| node.id).filter(|node| self.context.is_node_available(*node));
         let requests = nodes.map(|node| async move {
             let SpaceReport { free_bytes, group_bytes, intact_groups } =
                 self.call_node(node, DescribeSpace).await.ok()?;

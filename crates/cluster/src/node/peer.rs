@@ -12,6 +12,7 @@ use refquorum_types::{LogPosition, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::Cluster;
+use crate::cluster_view::health::HealthReport;
 use crate::cluster_view::relays::Connectivity;
 use crate::encoding::{decode_value, encode_value};
 use crate::event_log::clock::Stamp;
@@ -31,6 +32,8 @@ struct Heartbeat {
     has_incomplete_replicas: bool,
     #[serde(with = "refquorum_types::added_field")]
     event_stamp: Stamp,
+    #[serde(with = "refquorum_types::added_field")]
+    is_shutting_down: bool,
 }
 
 #[cfg(test)]
@@ -53,16 +56,18 @@ impl PeerHandler for PeerEndpoint {
     fn build_heartbeat(&self, receiver: NodeId) -> Bytes {
         let context = &self.0.context;
         context.environment.exit_if_resumed();
+        let health = context.build_health_report();
         let heartbeat = Heartbeat {
             ballot_round: context.ballot_clock.get_round(),
             indexed_position: context.storage.get_indexed_position(),
             connectivity: context.build_connectivity(),
-            disk_space: context.storage.get_disk_space(),
+            disk_space: health.disk_space,
             membership: context.membership.build_report(receiver),
             advertised_address: context.config.peer_network.advertised_address.clone(),
             cluster_time: context.get_min_cluster_time(),
-            has_incomplete_replicas: context.incomplete_replicas.has_replicas(),
+            has_incomplete_replicas: health.has_incomplete_replicas,
             event_stamp: context.export_event_stamp(),
+            is_shutting_down: health.is_shutting_down,
         };
         encode_value(&heartbeat).into()
     }
@@ -76,6 +81,13 @@ impl PeerHandler for PeerEndpoint {
                     self.0.context.ballot_clock.observe_round(heartbeat.ballot_round);
                     self.0.context.observe_peer_time(sender, heartbeat.cluster_time);
                     self.0.context.event_log.clock.observe_stamp(heartbeat.event_stamp);
+                    let health = HealthReport {
+                        has_stalled_disk: heartbeat.connectivity.has_stalled_disk,
+                        is_shutting_down: heartbeat.is_shutting_down,
+                        disk_space: heartbeat.disk_space,
+                        has_incomplete_replicas: heartbeat.has_incomplete_replicas,
+                    };
+                    self.0.context.record_health(sender, health, &heartbeat.connectivity);
                     self.0.context.record_connectivity(sender, heartbeat.connectivity);
                     self.0.anti_entropy.record_position(sender, heartbeat.indexed_position);
                     self.0.transfer.record_disk_space(sender, heartbeat.disk_space);

@@ -64,8 +64,10 @@ struct StopReport {
     can_stop: bool,
     /// The groups that would have no majority.
     groups: Vec<u32>,
-    /// Their other occupants that are unreachable or do not vote.
+    /// Their other occupants that are unhealthy or do not vote.
     nonvoting_nodes: Vec<String>,
+    /// Describes each of those nodes, and each failed link between the remaining voters of `groups`.
+    causes: Vec<String>,
 }
 
 fn build_change_response(map_version: u64) -> Response {
@@ -168,10 +170,14 @@ pub(crate) fn check_stop(call: &Call<'_>) -> Result<Response> {
     let names: String = call
         .parse_parameter("nodes")?
         .ok_or_else(|| refquorum_cluster::Error::InvalidRequest("the parameter nodes is required".into()))?;
-    let StopCheck { groups, nonvoting_nodes } =
+    let StopCheck { groups, nonvoting_nodes, causes } =
         call.server.cluster.membership.check_stop(names.split(','))?;
-    let report =
-        StopReport { can_stop: groups.is_empty(), groups, nonvoting_nodes: Vec::from_iter(nonvoting_nodes) };
+    let report = StopReport {
+        can_stop: groups.is_empty(),
+        groups,
+        nonvoting_nodes: Vec::from_iter(nonvoting_nodes),
+        causes: Vec::from_iter(causes),
+    };
     Ok(build_json_response(StatusCode::OK, &report))
 }
 
