@@ -22,6 +22,7 @@ use super::Collector;
 use super::bundle_files::{build_bundle_directory, list_paths};
 use super::collection::{CollectionMode, PIN_TIMEOUT};
 use crate::Result;
+use crate::cluster_view::health::HealthProblem;
 use crate::data_directory::list_quarantine_directories;
 use crate::encoding::encode_value;
 use crate::environment::BlockingPool;
@@ -134,12 +135,18 @@ impl Collector {
         request: &EraseGarbage,
     ) -> (Arc<ClusterMap>, Vec<(Node, Result<u64, String>)>) {
         let map = self.context.membership.get_map().expect("a node that has resolved a name has a map");
-        let call_node = async |node: NodeId| match self.context.is_node_responsive(node) {
-            true => self.call_node(node, request.clone()).await.map_err(|error| match error {
-                RequestError::MaybeSent { reason, .. } => reason,
-                error => error.to_string(),
-            }),
-            false => Err("unreachable".into()),
+        let call_node = async |node: NodeId| {
+            tokio::select! {
+                biased;
+                problem = self.context.wait_until_unavailable(node) => Err(match problem {
+                    HealthProblem::Unreachable => "unreachable".into(),
+                    problem => format!("it {problem}"),
+                }),
+                result = self.call_node(node, request.clone()) => result.map_err(|error| match error {
+                    RequestError::MaybeSent { reason, .. } => reason,
+                    error => error.to_string(),
+                }),
+            }
         };
         let mut nodes = map.nodes.clone();
         nodes.sort_by(|left, right| left.name.cmp(&right.name));

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt};
@@ -14,9 +13,7 @@ use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::ReplicaView;
 use crate::tables::registers::version_horizon::Truncations;
 
-const RESPONSIVENESS_INTERVAL: Duration = Duration::from_millis(100);
-
-/// Returns the responses of `nodes` as they arrive. It omits a node that fails or becomes unresponsive.
+/// Returns the responses of `nodes` as they arrive. It omits a node that fails or is unavailable.
 pub(crate) fn call_nodes<R: Rpc + Clone + Sync>(
     service: &Arc<R::Service>,
     nodes: Vec<NodeId>,
@@ -24,16 +21,11 @@ pub(crate) fn call_nodes<R: Rpc + Clone + Sync>(
 ) -> impl Stream<Item = (NodeId, R::Response)> {
     let call_node = |node| {
         let (call, context) = (service.call_node(node, request.clone()), service.get_context());
-        let wait_until_unresponsive = async move {
-            while node == context.node_id || context.is_node_responsive(node) {
-                tokio::time::sleep(RESPONSIVENESS_INTERVAL).await;
-            }
-        };
         async move {
             tokio::select! {
                 biased;
+                _ = context.wait_until_unavailable(node) => None,
                 response = call => Some((node, response.ok()?)),
-                () = wait_until_unresponsive => None,
             }
         }
     };

@@ -20,7 +20,6 @@ use crate::{Credential, Error, Result};
 /// Bounds the syncs and requests that revocations cause on each node.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_QUEUE_LENGTH: usize = 16_384;
-const RESPONSIVENESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) const REVOCATION_BATCH_JOB: JobSpec = JobSpec::new("revocation_batch");
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -148,19 +147,13 @@ impl MembershipDriver {
                     Ok(result) => return Ok(result?),
                     Err(error) => unknown_outcome = error.may_have_been_sent().then(|| error.to_string()),
                 },
-                () = self.wait_until_unresponsive(sequencer) => {
-                    unknown_outcome = Some(format!("node {sequencer} has stopped answering"));
+                problem = self.context.wait_until_unavailable(sequencer) => {
+                    unknown_outcome = Some(format!("node {sequencer} {problem}"));
                 }
             }
         }
         let result = self.revocations.queue.submit_request(request).await;
         result.map_err(|error| unknown_outcome.map_or(error.into(), Error::OutcomeUnknown))
-    }
-
-    async fn wait_until_unresponsive(&self, node: NodeId) {
-        while self.context.is_node_responsive(node) {
-            tokio::time::sleep(RESPONSIVENESS_POLL_INTERVAL).await;
-        }
     }
 
     /// Commits one batch. The next one does not wait until this one is enforced.
