@@ -52,8 +52,11 @@ fn stall_disk(cluster: &TestCluster, node_name: &str, observer_name: &str) -> Pr
 fn stop_check_excludes_a_stalled_disk() {
     let cluster = TestCluster::start_private(&["--set=group_count=1"]);
     let node = stall_disk(&cluster, WEST_1, EAST_1);
-    let message = expect_failure(&mut cluster.create_admin_command("cluster can-stop east-1 east-2"));
-    assert_contains(&message, "west-1 has a stalled disk");
+    wait_until("the command names the node", || {
+        let output = cluster.create_admin_command("cluster can-stop east-1 east-2").output().unwrap();
+        !output.status.success()
+            && String::from_utf8_lossy(&output.stderr).contains("west-1 has a stalled disk")
+    });
     wait_until("one node can stop", || check_stop(&cluster, EAST_1, EAST_1)["can_stop"] == true);
     assert_eq!(get_probe_status(&cluster, WEST_1, "/readyz"), 503);
     assert_eq!(read_json(&cluster, EAST_1, "cluster")["is_settled"], false);
