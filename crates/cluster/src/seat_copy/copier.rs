@@ -51,6 +51,7 @@ impl MembershipDriver {
             round_trip.map(|time| time.as_micros() / ROUND_TRIP_RESOLUTION.as_micros())
         };
         let mut voters = self.context.list_responsive_replicas(task.group);
+        voters.retain(|node| self.context.is_node_available(*node));
         voters.shuffle(&mut self.context.create_generator());
         voters.sort_by_cached_key(|node| get_distance(*node));
         self.context.peer_connectivity.sort_nodes(&mut voters, None);
