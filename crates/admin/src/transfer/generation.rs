@@ -4,22 +4,23 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Seek, Write};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use refquorum_config::read_text;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::bundle::{parse_ref_line, read_bundle_header};
-use super::clock::rfc3339;
+use super::checked_json::{CheckedJson, format_checked_json};
+use super::clock::{CLOCK_TOLERANCE, rfc3339};
 use super::recorded_settings::RecordedSettings;
 use crate::client::{RefMap, RepositorySettings};
+use crate::synced_file::write_and_sync;
 
 /// A reader ignores unknown fields of the manifest, so one that it must obey needs a new version.
 pub(super) const FORMAT_VERSION: u32 = 1;
 pub(super) const MANIFEST_FILE: &str = "manifest.json";
-const REF_CHANGES_FILE: &str = "refs";
+pub(super) const REF_CHANGES_FILE: &str = "refs";
 /// Replaces the oid in a line of `REF_CHANGES_FILE`.
 const DELETED_VALUE: &str = "deleted";
 const BUFFER_SIZE: usize = 1 << 20;
@@ -38,7 +39,7 @@ pub(super) struct FileEntry {
     pub xxh3_128: Option<String>,
 }
 
-fn compute_checksum(file: &File) -> Result<String> {
+pub(super) fn compute_checksum(file: &File) -> Result<String> {
     let (mut reader, mut hasher) = (BufReader::with_capacity(BUFFER_SIZE, file), Xxh3::new());
     while let buffer @ [_, ..] = reader.fill_buf()? {
         hasher.update(buffer);
@@ -49,12 +50,12 @@ fn compute_checksum(file: &File) -> Result<String> {
     Ok(format!("{:032x}", hasher.digest128()))
 }
 
-struct HashingWriter {
-    file: File,
+struct HashingWriter<'a> {
+    file: &'a File,
     hasher: Xxh3,
 }
 
-impl Write for HashingWriter {
+impl Write for HashingWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.file.write(bytes).inspect(|&length| self.hasher.update(&bytes[..length]))
     }
@@ -70,13 +71,21 @@ impl FileEntry {
         name: &str,
         write_content: impl FnOnce(&mut dyn Write) -> Result<()>,
     ) -> Result<Self> {
-        let file = File::create_new(directory.join(name))?;
-        let mut writer = BufWriter::with_capacity(BUFFER_SIZE, HashingWriter { file, hasher: Xxh3::new() });
-        write_content(&mut writer)?;
-        writer.flush()?;
-        let HashingWriter { file, hasher } = writer.get_ref();
-        let xxh3_128 = Some(format!("{:032x}", hasher.digest128()));
-        Ok(Self { name: name.into(), size: file.metadata()?.len(), xxh3_128 })
+        write_and_sync(&File::create_new(directory.join(name))?, |file| {
+            let mut writer =
+                BufWriter::with_capacity(BUFFER_SIZE, HashingWriter { file, hasher: Xxh3::new() });
+            write_content(&mut writer)?;
+            writer.flush()?;
+            let xxh3_128 = Some(format!("{:032x}", writer.get_ref().hasher.digest128()));
+            Ok(Self { name: name.into(), size: file.metadata()?.len(), xxh3_128 })
+        })
+    }
+
+    /// Writes `text`, and reads it back.
+    fn create_verified_file(directory: &Path, name: &str, text: &str) -> Result<Self> {
+        let entry = Self::create_file(directory, name, |output| Ok(output.write_all(text.as_bytes())?))?;
+        entry.open_verified(directory)?;
+        Ok(entry)
     }
 
     pub fn open_file(&self, directory: &Path) -> Result<File> {
@@ -117,11 +126,14 @@ pub(super) struct Manifest {
     /// By the later of the exporting machine's clock and the cluster's.
     #[serde(with = "rfc3339")]
     pub completed_at: SystemTime,
-    /// By the earlier of the two.
+    /// See [`Generation::get_confirmed_time`]. The Unix epoch stands for none.
     #[serde(with = "rfc3339")]
     pub earliest_completed_at: SystemTime,
     /// The number of the generation that this one extends. `None` starts a chain.
     pub parent: Option<u64>,
+    /// The checksum of the parent's manifest file. Release 0.7.0 wrote none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub parent_xxh3_128: Option<String>,
     /// Whether the name had an earlier generation, in any chain, when this one was added.
     pub has_predecessor: bool,
     /// `None` for an export of a release up to 0.6.0, whose bundle has all refs in its header.
@@ -134,8 +146,8 @@ pub(super) struct Manifest {
 
 impl Manifest {
     pub fn write_file(&self, directory: &Path) -> Result<()> {
-        let text = serde_json::to_string(self)? + "\n";
-        Ok(File::create_new(directory.join(MANIFEST_FILE))?.write_all(text.as_bytes())?)
+        let text = format_checked_json(self)?;
+        FileEntry::create_verified_file(directory, MANIFEST_FILE, &text).map(drop)
     }
 }
 
@@ -145,7 +157,7 @@ pub(super) fn write_ref_changes(directory: &Path, old_refs: &RefMap, new_refs: &
     let updates = new_refs.iter().filter(|(name, oid)| old_refs.get(*name) != Some(oid));
     let changes = deletions.chain(updates.map(|(name, oid)| (name, oid.as_str())));
     let text: String = changes.map(|(name, value)| format!("{value} {name}\n")).collect();
-    FileEntry::create_file(directory, REF_CHANGES_FILE, |output| Ok(output.write_all(text.as_bytes())?))
+    FileEntry::create_verified_file(directory, REF_CHANGES_FILE, &text)
 }
 
 pub(super) fn compute_refs_checksum(refs: &RefMap) -> String {
@@ -158,6 +170,10 @@ pub(super) struct Generation {
     pub number: u64,
     pub directory: PathBuf,
     pub manifest: Manifest,
+    /// `None` for an export of a release up to 0.6.0, which has no manifest file.
+    pub manifest_xxh3_128: Option<String>,
+    /// False for the releases up to 0.7.0.
+    pub has_checksum: bool,
     /// An interrupted export of a release up to 0.6.0 leaves the bundle of another state, with unknown objects.
     pub has_unlisted_bundle: bool,
 }
@@ -165,15 +181,49 @@ pub(super) struct Generation {
 impl Generation {
     pub fn read_directory(number: u64, directory: PathBuf) -> Result<Self> {
         let path = directory.join(MANIFEST_FILE);
-        let manifest: Manifest = serde_json::from_str(&read_text(&path)?)
-            .with_context(|| format!("invalid file {}", path.display()))?;
+        let CheckedJson::<Manifest> { value: manifest, has_checksum, text_xxh3_128 } =
+            CheckedJson::read_file(&path)?;
         let version = manifest.format_version;
         ensure!(
             version == FORMAT_VERSION,
             "{} has format_version={version}, expected {FORMAT_VERSION}",
             path.display()
         );
-        Ok(Self { number, directory, manifest, has_unlisted_bundle: false })
+        ensure!(
+            manifest.parent.is_none_or(|parent| Some(parent) == number.checked_sub(1)),
+            "{} has parent={}, expected null or the previous number",
+            path.display(),
+            manifest.parent.unwrap_or_default()
+        );
+        let manifest_xxh3_128 = Some(text_xxh3_128);
+        Ok(Self { number, directory, manifest, manifest_xxh3_128, has_checksum, has_unlisted_bundle: false })
+    }
+
+    /// Returns a time that three clocks of the cluster had reached when the generation was complete. Release 0.7.0 may
+    /// have stored the time of one clock.
+    pub fn get_confirmed_time(&self) -> Option<SystemTime> {
+        Some(self.manifest.earliest_completed_at).filter(|time| self.has_checksum && *time > UNIX_EPOCH)
+    }
+
+    /// Fails if the clocks of the export have disagreed about that.
+    pub fn is_complete_at(&self, time: SystemTime) -> Result<bool> {
+        let Manifest { earliest_completed_at, completed_at, .. } = self.manifest;
+        let uncertain_times = if self.has_checksum {
+            let confirmed_time = self.get_confirmed_time();
+            confirmed_time
+                .filter(|time| *time + CLOCK_TOLERANCE < completed_at)
+                .map(|time| time..completed_at)
+        } else {
+            // Release 0.7.0 truncated the cluster's time to seconds, and subtracted the tolerance.
+            (earliest_completed_at < completed_at)
+                .then(|| earliest_completed_at..completed_at + CLOCK_TOLERANCE + Duration::from_secs(1))
+        };
+        ensure!(
+            uncertain_times.is_none_or(|range| !range.contains(&time)),
+            "the clocks of its export date generation {} both before and after --at: pass --generation instead",
+            self.number
+        );
+        Ok(completed_at <= time)
     }
 
     /// Returns an oid or `DELETED_VALUE` for each ref that differs from the parent.
