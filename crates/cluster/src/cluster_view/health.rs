@@ -63,8 +63,14 @@ impl HealthReport {
 #[derive(Default)]
 pub(crate) struct Health {
     is_shutting_down: AtomicBool,
-    /// The problem and the sorted unresponsive nodes in the latest heartbeat of each peer.
-    peers: RwLock<HashMap<NodeId, (Option<HealthProblem>, Vec<NodeId>)>>,
+    peers: RwLock<HashMap<NodeId, PeerHealth>>,
+}
+
+/// From the latest heartbeat of a peer.
+struct PeerHealth {
+    problem: Option<HealthProblem>,
+    /// Sorted.
+    unresponsive_nodes: Vec<NodeId>,
 }
 
 impl NodeContext {
@@ -84,8 +90,8 @@ impl NodeContext {
     }
 
     pub(crate) fn record_health(&self, peer: NodeId, report: HealthReport, connectivity: &Connectivity) {
-        let entry = (report.find_problem(), connectivity.unresponsive_nodes.clone());
-        self.health.peers.write().insert(peer, entry);
+        let (problem, unresponsive_nodes) = (report.find_problem(), connectivity.unresponsive_nodes.clone());
+        self.health.peers.write().insert(peer, PeerHealth { problem, unresponsive_nodes });
     }
 
     pub fn find_own_health_problem(&self) -> Option<HealthProblem> {
@@ -97,7 +103,7 @@ impl NodeContext {
         if node == self.node_id {
             self.find_own_health_problem()
         } else if self.is_node_responsive(node) {
-            self.health.peers.read().get(&node).and_then(|(problem, _)| *problem)
+            self.health.peers.read().get(&node).and_then(|peer| peer.problem)
         } else {
             Some(HealthProblem::Unreachable)
         }
@@ -123,6 +129,32 @@ impl NodeContext {
         if source == self.node_id {
             return self.is_node_responsive(target);
         }
-        self.health.peers.read().get(&source).is_some_and(|(_, nodes)| nodes.binary_search(&target).is_err())
+        self.health
+            .peers
+            .read()
+            .get(&source)
+            .is_some_and(|peer| peer.unresponsive_nodes.binary_search(&target).is_err())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn node_without_space_is_unhealthy_but_serves() {
+        let find_problem = |available_bytes, has_incomplete_replicas| {
+            let disk_space = DiskSpace { available_bytes, capacity_bytes: 8000, reserve_bytes: 1000 };
+            HealthReport {
+                has_stalled_disk: false,
+                is_shutting_down: false,
+                disk_space,
+                has_incomplete_replicas,
+            }
+            .find_problem()
+        };
+        let problems = [find_problem(1000, false), find_problem(999, false), find_problem(1000, true)];
+        assert_eq!(problems, [None, Some(HealthProblem::LowDiskSpace), Some(HealthProblem::MissingObjects)]);
+        assert!(!problems.into_iter().flatten().any(HealthProblem::prevents_serving));
     }
 }

@@ -11,6 +11,15 @@ use crate::{
 
 const CLUSTER_ID: u64 = 7;
 
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct NodeSummary {
+    is_running: bool,
+    has_pending_ticket: bool,
+    has_new_storage: bool,
+    can_vote: bool,
+    voting_groups: Vec<GroupId>,
+}
+
 #[derive(Clone)]
 struct Model {
     map: Arc<ClusterMap>,
@@ -127,9 +136,7 @@ impl Model {
             })
             .collect();
             if !tasks.is_empty() {
-                self.edit_state(node, |state, _| {
-                    tasks.into_iter().for_each(|task| _ = state.finish_copy(task))
-                });
+                self.edit_state(node, |state, _| tasks.into_iter().for_each(|task| state.finish_copy(task)));
             }
         }
     }
@@ -163,14 +170,19 @@ impl Model {
         nodes: &[NodeId],
         is_slow: bool,
         is_expected_to_serve: &impl Fn(&Self, GroupId) -> bool,
-        visited_states: &mut BTreeSet<Vec<(bool, bool, bool, Vec<GroupId>)>>,
+        visited_states: &mut BTreeSet<Vec<NodeSummary>>,
     ) {
         let stopped_nodes = Vec::from_iter(nodes.iter().filter(|node| !self.reports.contains_key(node)));
         self.run_until_stable(is_slow || stopped_nodes.is_empty());
         let describe_node = |node: &NodeId| {
-            let (view, is_running) = (&self.views[node], self.reports.contains_key(node));
-            let groups = view.voting_groups.iterate_groups().collect();
-            (is_running, view.state.has_pending_ticket(), view.can_vote(), groups)
+            let view = &self.views[node];
+            NodeSummary {
+                is_running: self.reports.contains_key(node),
+                has_pending_ticket: view.state.has_pending_ticket(),
+                has_new_storage: view.state.identity.storage_id != node.0,
+                can_vote: view.can_vote(),
+                voting_groups: view.voting_groups.iterate_groups().collect(),
+            }
         };
         // Orders that lead to equal states have equal continuations.
         if !visited_states.insert(nodes.iter().map(describe_node).collect()) {
