@@ -46,14 +46,28 @@ impl CommitGraph<'_> {
         }
         candidates.retain(|index| walk.get_marks(*index) == BOTH);
         drop(walk);
-        if candidates.len() > 1 {
-            let parents: Vec<_> =
-                candidates.iter().flat_map(|index| self.get_node(*index).parents.clone()).collect();
-            let redundant = self.find_reachable_nodes(&parents, &candidates)?;
-            candidates.retain(|index| !redundant.contains(index));
-        }
+        self.remove_redundant_nodes(&mut candidates)?;
         candidates.sort_by_key(|index| Reverse(self.get_node(*index).time));
         Ok(candidates.into_iter().map(|index| self.get_node(index).oid).collect())
+    }
+
+    /// Returns those of the distinct `commits` that no other one reaches, like `git merge-base --independent`.
+    pub(crate) fn list_independent_commits(&mut self, commits: &[ObjectId]) -> Result<Vec<ObjectId>> {
+        let mut indexes = self.add_nodes(commits).into_vec();
+        self.remove_redundant_nodes(&mut indexes)?;
+        Ok(indexes.into_iter().map(|index| self.get_node(index).oid).collect())
+    }
+
+    fn remove_redundant_nodes(&mut self, indexes: &mut Vec<NodeIndex>) -> Result<()> {
+        if indexes.len() > 1 {
+            let mut parents = Vec::new();
+            for index in &*indexes {
+                parents.extend_from_slice(&self.load_node(*index)?.parents);
+            }
+            let redundant = self.find_reachable_nodes(&parents, indexes)?;
+            indexes.retain(|index| !redundant.contains(index));
+        }
+        Ok(())
     }
 
     /// Returns the commits that `tip` reaches and no element of `excluded` does, like `git rev-list TIP --not EXCLUDED`.

@@ -1,56 +1,93 @@
-//! Finds the commits that a change adds to a moving branch, without a walk from the tip for each change.
+//! Finds the commits that a change adds to a moving branch, and those of the branch that may have applied it before,
+//! without a walk from the tip for each change.
 
 use foldhash::HashMap;
 use refquorum_types::ObjectId;
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::budget::{COST_PER_ITEM, MAX_LANDING_COST};
+use super::landed::Patch;
 use super::objects::NewObjects;
+use super::patch_hashes::{ChangedPaths, LineHashes, has_common_hash};
 use crate::error::check_limit;
 use crate::object::Commit;
-use crate::{BYTES_PER_OID, CommitGraph, OidSet, Result};
+use crate::{BYTES_PER_OID, CommitGraph, ObjectKind, OidMap, OidSet, Result};
 
+/// The header `landed-source SOURCE TREE` records that `SOURCE` and its ancestors have landed. It is void unless `TREE`
+/// is that of its commit, because `git commit --amend` preserves it.
+pub(super) const SOURCE_HEADER: &str = "landed-source";
 const MAX_LANDED_COMMIT_COUNT: u64 = 10_000;
 /// A walk that has not reached the cached commits after this many has probably passed them.
 const MAX_SOURCE_WALK_LENGTH: usize = 256;
 const MAX_TIP_WALK_LENGTH: usize = 4096;
-/// The cache drops its older commits each time the branch has gained this many.
-const GENERATION_LENGTH: usize = 100_000;
-const BYTES_PER_COMMIT: usize = 2 * BYTES_PER_OID;
+/// The cache drops its older commits each time its newer ones have reached this size.
+const GENERATION_SIZE: usize = 64 << 20;
+const BYTES_PER_COMMIT: usize = 4 * BYTES_PER_OID;
+const BYTES_PER_KEY: usize = 64;
+/// The cost of a commit that the index returns.
+const COST_PER_CANDIDATE: usize = 128;
 
 /// What a landing needs of a commit's headers.
 pub(super) struct CommitSummary {
     pub oid: ObjectId,
     pub tree: ObjectId,
     pub parents: SmallVec<[ObjectId; 2]>,
-    /// A hash of the author line and the message, which a rebase preserves.
-    pub fingerprint: u64,
+    /// The source that a valid [`SOURCE_HEADER`] names.
+    landed_source: Option<ObjectId>,
+}
+
+fn parse_landed_source(commit: &Commit<'_>) -> Option<ObjectId> {
+    let (source, tree) = str::from_utf8(commit.find_header(SOURCE_HEADER)?).ok()?.split_once(' ')?;
+    source.parse().ok().filter(|_| tree.parse().ok() == Some(commit.tree))
 }
 
 pub(super) fn load_summary(objects: &NewObjects<'_>, oid: ObjectId) -> Result<CommitSummary> {
     objects.load_commit(&oid, |commit: Commit<'_>| CommitSummary {
         oid,
-        fingerprint: xxh3_64_with_seed(commit.get_message(), xxh3_64(commit.author)),
+        landed_source: parse_landed_source(&commit),
         tree: commit.tree,
         parents: commit.parents,
     })
 }
 
+/// Like [`load_summary`], for a commit that the change keeps in memory.
+fn load_charged_summary(objects: &NewObjects<'_>, oid: ObjectId) -> Result<CommitSummary> {
+    let commit = load_summary(objects, oid)?;
+    objects.budget.charge_memory(BYTES_PER_COMMIT + 2 * BYTES_PER_OID * commit.parents.len())?;
+    Ok(commit)
+}
+
+/// Compares a commit with its only parent.
+fn list_changed_paths(objects: &NewObjects<'_>, commit: &CommitSummary) -> Result<Option<ChangedPaths>> {
+    let [parent] = &commit.parents[..] else { return Ok(None) };
+    ChangedPaths::compare_trees(objects, [objects.find_root_tree(parent)?, commit.tree]).map(Some)
+}
+
 #[derive(Default)]
 struct CommitSet {
-    oids: OidSet,
-    by_fingerprint: HashMap<u64, SmallVec<[ObjectId; 1]>>,
+    /// For each commit, the oldest generation that has commits of the branch that it does not reach. It is 0 if the cache
+    /// may lack some of those.
+    generations: OidMap<u64>,
+    oids: Vec<ObjectId>,
+    /// The indexes in `oids` for each key of [`ChangedPaths`].
+    indexes_by_key: HashMap<u64, SmallVec<[u32; 2]>>,
+    copies_by_source: OidMap<SmallVec<[ObjectId; 1]>>,
+    /// Computed on demand.
+    line_hashes: OidMap<LineHashes>,
+    memory_size: usize,
 }
 
 impl CommitSet {
-    fn insert_commit(&mut self, commit: &CommitSummary) {
-        if self.oids.insert(commit.oid) {
-            self.by_fingerprint.entry(commit.fingerprint).or_default().push(commit.oid);
+    fn insert_commit(&mut self, commit: &CommitSummary, keys: &[u64], generation: u64) {
+        if self.generations.insert(commit.oid, generation).is_none() {
+            keys.iter()
+                .for_each(|key| self.indexes_by_key.entry(*key).or_default().push(self.oids.len() as u32));
+            self.oids.push(commit.oid);
+            if let Some(source) = commit.landed_source {
+                self.copies_by_source.entry(source).or_default().push(commit.oid);
+            }
+            self.memory_size += BYTES_PER_COMMIT + BYTES_PER_KEY * keys.len();
         }
-    }
-
-    fn contains_parent(&self, commit: &CommitSummary) -> bool {
-        commit.parents.iter().any(|parent| self.oids.contains(parent))
     }
 }
 
@@ -61,22 +98,58 @@ impl CommitSet {
 #[derive(Default)]
 pub struct AncestorCache {
     tip: Option<ObjectId>,
+    /// All that the branch has gained since the first commit of this set.
     newer: CommitSet,
     older: CommitSet,
+    /// The generation before that of `older`.
+    dropped_generation: u64,
+    /// The index keys of the commits of the last batch, which may not have been committed.
+    batch_keys: OidMap<Vec<u64>>,
 }
 
 impl AncestorCache {
     pub fn estimate_memory(&self) -> usize {
-        BYTES_PER_COMMIT * (self.newer.oids.len() + self.older.oids.len())
+        let batch_size: usize =
+            self.batch_keys.values().map(|keys| BYTES_PER_OID + size_of_val(&keys[..])).sum();
+        self.newer.memory_size + self.older.memory_size + batch_size
     }
 
-    /// Adds an ancestor of the tip if the cache has one of its parents.
-    fn insert_descendant(&mut self, commit: &CommitSummary) {
-        if self.newer.contains_parent(commit) {
-            self.newer.insert_commit(commit);
-        } else if self.older.contains_parent(commit) {
-            self.older.insert_commit(commit);
+    fn get_generation(&self, oid: &ObjectId) -> u64 {
+        *self.newer.generations.get(oid).or(self.older.generations.get(oid)).unwrap_or(&0)
+    }
+
+    fn load_keys(&self, objects: &NewObjects<'_>, commit: &CommitSummary) -> Result<Vec<u64>> {
+        let keys = match self.batch_keys.get(&commit.oid) {
+            Some(keys) => keys.clone(),
+            None => list_changed_paths(objects, commit)?.map_or(Vec::new(), |paths| paths.list_index_keys()),
+        };
+        objects.reader.charge_bytes(BYTES_PER_COMMIT + BYTES_PER_KEY * keys.len())?;
+        Ok(keys)
+    }
+
+    /// Adds `commits`, which the branch has gained. Returns false if they are too large.
+    fn insert_descendants(&mut self, objects: &NewObjects<'_>, commits: &[CommitSummary]) -> Result<bool> {
+        for commit in commits {
+            if objects.budget.get_cost() > MAX_LANDING_COST / 4 {
+                return Ok(false);
+            }
+            let generation =
+                commit.parents.iter().map(|parent| self.get_generation(parent)).fold(0, u64::max);
+            self.newer.insert_commit(commit, &self.load_keys(objects, commit)?, generation);
         }
+        Ok(true)
+    }
+
+    /// Records that the cache has all commits of the branch that its commit `oid` does not reach.
+    fn mark_complete(&mut self, oid: &ObjectId) {
+        if let Some(generation) = self.newer.generations.get_mut(oid).or(self.older.generations.get_mut(oid))
+        {
+            *generation = (self.dropped_generation + 1).max(*generation);
+        }
+    }
+
+    fn is_complete(&self, oid: &ObjectId) -> bool {
+        self.get_generation(oid) > self.dropped_generation
     }
 }
 
@@ -93,23 +166,30 @@ pub(super) struct Ancestors<'a> {
 impl<'a> Ancestors<'a> {
     /// Moves `cache` to `tip`.
     pub fn new(objects: &NewObjects<'a>, cache: &'a mut AncestorCache, tip: ObjectId) -> Result<Self> {
-        let (old_tip, graph) = (cache.tip, CommitGraph::new(objects.reader));
+        // After an error, the cache has no tip, so the next batch clears it.
+        let (old_tip, graph) = (cache.tip.take(), CommitGraph::new(objects.reader));
         let ancestors = Self { cache, stored_tip: tip, added: CommitSet::default(), graph };
-        if old_tip == Some(tip) {
-            return Ok(ancestors);
+        if old_tip != Some(tip) {
+            let max_length = old_tip.map_or(0, |_| MAX_TIP_WALK_LENGTH);
+            let commits = ancestors.walk_to_cache(objects, tip, max_length)?.unwrap_or_default();
+            let (cache, summary) = (&mut *ancestors.cache, load_summary(objects, tip)?);
+            let is_descendant =
+                commits.iter().flat_map(|commit| &commit.parents).any(|parent| Some(*parent) == old_tip);
+            if !(is_descendant && cache.insert_descendants(objects, &commits)?) {
+                *cache = AncestorCache::default();
+            }
+            if cache.newer.memory_size >= GENERATION_SIZE {
+                cache.older = std::mem::take(&mut cache.newer);
+                cache.dropped_generation += 1;
+            }
+            cache.newer.insert_commit(
+                &summary,
+                &cache.load_keys(objects, &summary)?,
+                cache.dropped_generation + 2,
+            );
         }
-        let max_length = old_tip.map_or(0, |_| MAX_TIP_WALK_LENGTH);
-        let commits = ancestors.walk_to_cache(objects, tip, max_length)?.unwrap_or_default();
-        let (cache, summary) = (&mut *ancestors.cache, load_summary(objects, tip)?);
-        match commits.iter().flat_map(|commit| &commit.parents).any(|parent| Some(*parent) == old_tip) {
-            true => commits.iter().for_each(|commit| cache.insert_descendant(commit)),
-            false => *cache = AncestorCache::default(),
-        }
-        if cache.newer.oids.len() >= GENERATION_LENGTH {
-            cache.older = std::mem::take(&mut cache.newer);
-        }
-        cache.newer.insert_commit(&summary);
-        cache.tip = Some(tip);
+        ancestors.cache.batch_keys.clear();
+        ancestors.cache.tip = Some(tip);
         Ok(ancestors)
     }
 
@@ -117,15 +197,91 @@ impl<'a> Ancestors<'a> {
         [&self.added, &self.cache.newer, &self.cache.older]
     }
 
-    pub fn add_commit(&mut self, commit: &CommitSummary) {
-        self.added.insert_commit(commit);
+    /// Adds all of `commits` to the batch, or none.
+    pub fn add_commits(&mut self, objects: &NewObjects<'_>, commits: &[CommitSummary]) -> Result<()> {
+        let key_lists = commits.iter().map(|commit| self.cache.load_keys(objects, commit));
+        for (commit, keys) in commits.iter().zip(key_lists.collect::<Result<Vec<_>>>()?) {
+            self.added.insert_commit(commit, &keys, 0);
+            self.cache.batch_keys.insert(commit.oid, keys);
+        }
+        Ok(())
     }
 
-    /// Iterates over ancestors with `fingerprint`, newest first. They include all that descend from the parents of a
-    /// result of [`Self::list_new_commits`].
-    pub fn iterate_by_fingerprint(&self, fingerprint: u64) -> impl Iterator<Item = ObjectId> {
-        let lists = self.list_sets().into_iter().filter_map(move |set| set.by_fingerprint.get(&fingerprint));
-        lists.flat_map(|oids| oids.iter().rev().copied())
+    pub fn is_added(&self, oid: &ObjectId) -> bool {
+        self.added.generations.contains_key(oid)
+    }
+
+    /// Iterates over the ancestors whose [`SOURCE_HEADER`] names `source`, which [`Self::list_new_commits`] has returned.
+    pub fn iterate_recorded_copies(&self, source: &ObjectId) -> impl Iterator<Item = ObjectId> {
+        self.list_sets().into_iter().filter_map(|set| set.copies_by_source.get(source)).flatten().copied()
+    }
+
+    /// Lists ancestors with one parent that may share an edit with `patch`, in an order that does not depend on the cache.
+    /// They include all such commits that a result of [`Self::list_new_commits`] does not reach.
+    pub fn list_similar_commits(&mut self, objects: &NewObjects<'_>, patch: Patch) -> Result<Vec<ObjectId>> {
+        let (paths, mut candidates) = (ChangedPaths::compare_trees(objects, patch)?, OidSet::default());
+        for set in self.list_sets() {
+            for indexes in paths.iterate_search_keys().filter_map(|key| set.indexes_by_key.get(&key)) {
+                objects.budget.charge_cost(COST_PER_CANDIDATE * indexes.len())?;
+                candidates.extend(indexes.iter().map(|index| set.oids[*index as usize]));
+            }
+        }
+        let hashes = if candidates.is_empty() { None } else { paths.compute_line_hashes(objects)? };
+        let mut oids = Vec::new();
+        for oid in candidates {
+            let is_similar = match &hashes {
+                Some(hashes) => {
+                    objects.budget.charge_cost(hashes.len())?;
+                    self.load_line_hashes(objects, oid)?
+                        .as_ref()
+                        .is_none_or(|other| has_common_hash(hashes, other))
+                }
+                None => true,
+            };
+            oids.extend(is_similar.then_some(oid));
+        }
+        oids.sort_unstable();
+        Ok(oids)
+    }
+
+    fn load_line_hashes(&mut self, objects: &NewObjects<'_>, oid: ObjectId) -> Result<&LineHashes> {
+        let CommitSet { line_hashes, memory_size, .. } = &mut self.cache.newer;
+        if !line_hashes.contains_key(&oid) {
+            let initial_cost = objects.budget.get_cost();
+            let paths = list_changed_paths(objects, &load_summary(objects, oid)?)?;
+            let hashes = paths.map_or(Ok(None), |paths| paths.compute_line_hashes(objects))?;
+            let size = 2 * BYTES_PER_OID + hashes.as_deref().map_or(0, size_of_val);
+            objects.reader.charge_bytes(size)?;
+            line_hashes.insert(oid, hashes);
+            *memory_size += size;
+            objects.budget.record_cached_work(initial_cost);
+        }
+        Ok(&line_hashes[&oid])
+    }
+
+    /// Returns whether the stored `descendant` is or reaches `ancestor`, which need not be stored.
+    pub fn is_ancestor(
+        &mut self,
+        objects: &NewObjects<'_>,
+        ancestor: &ObjectId,
+        descendant: &ObjectId,
+    ) -> Result<bool> {
+        objects.budget.charge_cost(COST_PER_ITEM)?;
+        let is_stored =
+            objects.reader.find_header(ancestor)?.is_some_and(|header| header.kind == ObjectKind::Commit);
+        Ok(is_stored && self.graph.is_ancestor(ancestor, descendant)?)
+    }
+
+    /// Returns whether the tip of the batch is or reaches `oid`.
+    pub fn reaches_commit(&mut self, objects: &NewObjects<'_>, oid: &ObjectId) -> Result<bool> {
+        Ok(self.contains_commit(oid) || self.is_ancestor(objects, oid, &{ self.stored_tip })?)
+    }
+
+    /// Lists the commits that the stored tip reaches and `base` does not, parents first.
+    pub fn list_stored_range(&mut self, objects: &NewObjects<'_>, base: ObjectId) -> Result<Vec<ObjectId>> {
+        let oids = self.graph.list_range(&self.stored_tip, &[base])?;
+        objects.budget.charge_cost(COST_PER_ITEM * oids.len())?;
+        Ok(oids)
     }
 
     /// Lists the commits that the stored `source` reaches and the tip does not, in the order of [`CommitGraph::list_range`].
@@ -134,39 +290,48 @@ impl<'a> Ancestors<'a> {
         objects: &NewObjects<'_>,
         source: ObjectId,
     ) -> Result<Vec<CommitSummary>> {
-        if let Some(commits) = self.walk_to_cache(objects, source, MAX_SOURCE_WALK_LENGTH)? {
-            return Ok(commits);
-        }
-        let mut oids = self.graph.list_range(&source, &[self.stored_tip])?;
-        oids.retain(|oid| !self.added.oids.contains(oid));
-        check_limit("max_landed_commit_count", MAX_LANDED_COMMIT_COUNT, oids.len() as u64)?;
-        objects.reader.charge_bytes(2 * BYTES_PER_COMMIT * oids.len())?;
-        let commits: Vec<_> =
-            oids.into_iter().map(|oid| load_summary(objects, oid)).collect::<Result<_>>()?;
-        for base in list_boundary(&commits) {
+        let commits = match self.walk_to_cache(objects, source, MAX_SOURCE_WALK_LENGTH)? {
+            Some(commits) => commits,
+            None => {
+                let mut oids = self.graph.list_range(&source, &[self.stored_tip])?;
+                oids.retain(|oid| !self.is_added(oid));
+                check_limit("max_landed_commit_count", MAX_LANDED_COMMIT_COUNT, oids.len() as u64)?;
+                oids.into_iter().map(|oid| load_charged_summary(objects, oid)).collect::<Result<_>>()?
+            }
+        };
+        let boundary = list_boundary(&commits);
+        check_limit("max_landed_base_count", MAX_LANDED_COMMIT_COUNT, boundary.len() as u64)?;
+        for base in boundary {
             self.extend_cache(objects, base)?;
         }
         Ok(commits)
     }
 
-    /// Adds an ancestor of the tip, and all that the tip has gained over it. Any of those may be a rebased copy.
+    /// Adds an ancestor of the tip, and all that the tip has gained over it.
     fn extend_cache(&mut self, objects: &NewObjects<'_>, base: ObjectId) -> Result<()> {
-        if self.contains_commit(&base) {
+        if self.is_added(&base) || self.cache.is_complete(&base) {
             return Ok(());
         }
-        let mut oids = self.graph.list_range(&self.stored_tip, &[base])?;
-        oids.retain(|oid| !self.contains_commit(oid));
-        objects.reader.charge_bytes(2 * BYTES_PER_COMMIT * oids.len())?;
-        let commits: Vec<_> =
-            oids.into_iter().map(|oid| load_summary(objects, oid)).collect::<Result<_>>()?;
-        // No error may occur after the first insertion, or the cache would lack descendants.
-        self.cache.older.insert_commit(&load_summary(objects, base)?);
-        commits.iter().for_each(|commit| self.cache.older.insert_commit(commit));
+        let oids = self.list_stored_range(objects, base)?;
+        // Children come first, so the cache is valid after an error, and a repetition continues there.
+        for &oid in oids.iter().rev().chain([&base]) {
+            if !self.contains_commit(&oid) {
+                let (initial_cost, commit) = (objects.budget.get_cost(), load_summary(objects, oid)?);
+                self.cache.older.insert_commit(&commit, &self.cache.load_keys(objects, &commit)?, 0);
+                objects.budget.record_cached_work(initial_cost);
+            }
+        }
+        self.cache.mark_complete(&base);
+        for oid in &oids {
+            if self.graph.list_parents(oid)?.iter().any(|parent| self.cache.is_complete(parent)) {
+                self.cache.mark_complete(oid);
+            }
+        }
         Ok(())
     }
 
     fn contains_commit(&self, oid: &ObjectId) -> bool {
-        self.list_sets().iter().any(|set| set.oids.contains(oid))
+        self.list_sets().iter().any(|set| set.generations.contains_key(oid))
     }
 
     /// Lists the commits between the known ancestors and `start`, parents first. Returns `None` unless every path from
@@ -183,7 +348,7 @@ impl<'a> Ancestors<'a> {
             if self.contains_commit(&oid) || !visited.insert(oid) {
                 continue;
             }
-            let commit = load_summary(objects, oid)?;
+            let commit = load_charged_summary(objects, oid)?;
             if commit.parents.is_empty() || visited.len() > max_length {
                 return Ok(None);
             }

@@ -3,8 +3,12 @@
 
 mod ancestors;
 mod attributes;
+mod budget;
+mod conflicts;
+mod landed;
 mod lines;
 mod objects;
+mod patch_hashes;
 mod renames;
 mod tree_edits;
 mod trees;
@@ -16,18 +20,21 @@ use refquorum_types::ObjectId;
 use serde::{Deserialize, Serialize};
 
 pub use self::ancestors::AncestorCache;
-use self::ancestors::{Ancestors, CommitSummary, list_boundary, load_summary};
+use self::ancestors::{Ancestors, CommitSummary, SOURCE_HEADER, list_boundary, load_summary};
+use self::budget::MAX_LANDING_COST;
+use self::landed::SourceHistory;
 use self::objects::NewObjects;
 use self::trees::merge_trees;
-use crate::error::check_limit;
+use crate::error::{check_limit, quote_bytes};
 use crate::{Error, ObjectKind, ObjectReader, Result};
 
 /// Bounds the time and memory of one change.
 const MAX_LANDED_SIZE: u64 = 256 << 20;
 /// A batch takes no further change once its objects have this many bytes.
 const MAX_BATCH_SIZE: usize = 3 << 20;
-/// Bounds the commits of the branch with which one rebased commit is compared.
-const MAX_COMPARED_COMMIT_COUNT: usize = 8;
+/// Nor does it once its changes have had this cost.
+const MAX_BATCH_COST: u64 = MAX_LANDING_COST / 8;
+const MAX_REPORTED_COMMIT_COUNT: usize = 100;
 /// Bounds the recursion for merge bases that have several merge bases themselves.
 const MAX_MERGE_BASE_DEPTH: usize = 16;
 
@@ -54,11 +61,32 @@ pub enum MergeError {
     /// Has the first paths that conflict.
     #[error("merge conflict in {} paths", .0.len())]
     Conflict(Vec<Vec<u8>>),
+    /// The [`AncestorCache`] has the partial result, so a repetition continues the work.
+    #[error(
+        "the commits since the base of the change are not indexed yet, because of max_landing_cost={MAX_LANDING_COST}"
+    )]
+    IncompleteIndex,
     #[error(transparent)]
     Other(#[from] Error),
 }
 
 type MergeResult<T> = Result<T, MergeError>;
+
+#[derive(Debug)]
+pub struct AppliedChange {
+    /// The tip after the change. It has not moved if the branch had all of the change.
+    pub oid: ObjectId,
+    /// The last 100 commits of the source that a rebase has omitted because the branch had them.
+    pub skipped_oids: Vec<ObjectId>,
+}
+
+/// What a change does to the branch.
+#[derive(Default)]
+struct ChangeEffect {
+    /// The commits that the branch gains, of which the last is its tip.
+    added_commits: Vec<CommitSummary>,
+    skipped_oids: Vec<ObjectId>,
+}
 
 /// Applies a sequence of changes. Each has the result that it would have alone, on the result of the previous one.
 pub struct BatchBuilder<'a> {
@@ -66,14 +94,15 @@ pub struct BatchBuilder<'a> {
     ancestors: Ancestors<'a>,
     tip: ObjectId,
     unix_seconds: u64,
+    total_cost: u64,
 }
 
 /// The headers and the message of a new commit, except for its tree and parents.
 struct CommitText {
     author: Vec<u8>,
     committer: Vec<u8>,
-    /// The `encoding` line, if any, a blank line and the message.
-    body: Vec<u8>,
+    encoding: Option<Vec<u8>>,
+    message: Vec<u8>,
 }
 
 impl<'a> BatchBuilder<'a> {
@@ -85,7 +114,13 @@ impl<'a> BatchBuilder<'a> {
         unix_seconds: u64,
     ) -> Result<Self> {
         let objects = NewObjects::new(reader);
-        Ok(Self { ancestors: Ancestors::new(&objects, cache, tip)?, objects, tip, unix_seconds })
+        Ok(Self {
+            ancestors: Ancestors::new(&objects, cache, tip)?,
+            objects,
+            tip,
+            unix_seconds,
+            total_cost: 0,
+        })
     }
 
     pub fn get_tip(&self) -> ObjectId {
@@ -93,27 +128,46 @@ impl<'a> BatchBuilder<'a> {
     }
 
     pub fn is_full(&self) -> bool {
-        self.objects.size >= MAX_BATCH_SIZE
+        self.objects.size >= MAX_BATCH_SIZE || self.total_cost >= MAX_BATCH_COST
     }
 
-    /// Applies a change whose source the caller has pinned, and returns the tip after it. That has not moved if the
-    /// branch had all of the change. After an error, the batch is unchanged.
+    /// Returns whether the tip is or reaches the commit `oid`, which need not be stored.
+    pub fn reaches_commit(&mut self, oid: &ObjectId) -> Result<bool> {
+        self.objects.budget.start_change();
+        self.ancestors.reaches_commit(&self.objects, oid)
+    }
+
+    /// Applies a change whose source the caller has pinned. After an error, the batch is unchanged. After one of the
+    /// reader's reservation, it must take no further change.
     ///
     /// The pack gets a copy of those of the stored `unreplicated_oids` that the result needs.
-    pub fn add_change(&mut self, change: &Change, unreplicated_oids: &[ObjectId]) -> MergeResult<ObjectId> {
-        let object_count = self.objects.count_objects();
+    pub fn add_change(
+        &mut self,
+        change: &Change,
+        unreplicated_oids: &[ObjectId],
+    ) -> MergeResult<AppliedChange> {
+        let (object_count, old_tip) = (self.objects.count_objects(), self.tip);
         self.objects.unreplicated_oids = unreplicated_oids.iter().copied().collect();
-        let result = self.apply_change(change);
-        if change.is_dry_run || result.as_ref().ok().is_none_or(Vec::is_empty) {
+        self.objects.budget.start_change();
+        let result =
+            self.apply_change(change).and_then(|ChangeEffect { added_commits, mut skipped_oids }| {
+                let oid = added_commits.last().map_or(old_tip, |commit| commit.oid);
+                if !change.is_dry_run {
+                    self.ancestors.add_commits(&self.objects, &added_commits)?;
+                    self.tip = oid;
+                }
+                let start = skipped_oids.len().saturating_sub(MAX_REPORTED_COMMIT_COUNT);
+                Ok(AppliedChange { oid, skipped_oids: skipped_oids.split_off(start) })
+            });
+        if self.tip == old_tip {
             self.objects.truncate_objects(object_count);
         }
-        let added_commits = result?;
-        let tip = added_commits.last().map_or(self.tip, |commit| commit.oid);
-        if !change.is_dry_run {
-            added_commits.iter().for_each(|commit| self.ancestors.add_commit(commit));
-            self.tip = tip;
+        self.total_cost = self.total_cost.saturating_add(self.objects.budget.get_cost());
+        if self.objects.budget.is_exceeded_by_cached_work() {
+            Err(MergeError::IncompleteIndex)
+        } else {
+            result
         }
-        Ok(tip)
     }
 
     /// Returns a thin pack of the new objects, for [`crate::index_pack`].
@@ -121,96 +175,151 @@ impl<'a> BatchBuilder<'a> {
         self.objects.build_pack()
     }
 
-    /// Returns the commits that the branch gains, of which the last is its tip.
-    fn apply_change(&mut self, change: &Change) -> MergeResult<Vec<CommitSummary>> {
+    fn apply_change(&mut self, change: &Change) -> MergeResult<ChangeEffect> {
         let (source, message) = (change.source, change.message.as_deref());
         let mut commits = self.ancestors.list_new_commits(&self.objects, source)?;
         if commits.is_empty() {
-            return Ok(commits);
+            return Ok(ChangeEffect::default());
         } else if list_boundary(&commits).is_empty() {
             return Err(
                 Error::InvalidRequest(format!("{source} and the target have no common ancestor")).into()
             );
-        } else if change.method == LandingMethod::Rebase {
-            return self.rebase_commits(&commits);
         }
-        let tree = self.merge_commits(&commits)?;
-        if change.method == LandingMethod::Squash {
-            if tree == self.objects.find_root_tree(&self.tip)? {
-                return Ok(Vec::new());
+        let mut history = self.load_source_history(&commits);
+        if change.method == LandingMethod::Rebase {
+            let (effect, tree) = self.rebase_commits(&commits, &mut history)?;
+            self.check_omitted_commits(&commits, &history, tree)?;
+            return Ok(effect);
+        }
+        let (base_tree, tree) = self.merge_commits(&commits)?;
+        self.check_landed_commits(&commits, &mut history, base_tree, tree)?;
+        if change.method == LandingMethod::Merge {
+            for commit in &commits {
+                self.objects.copy_object(commit.oid, ObjectKind::Commit, None)?;
             }
-            return Ok(vec![self.add_commit(tree, &[self.tip], self.copy_text(&source, message)?)?]);
+            let text =
+                self.copy_text(&source, Some(message.unwrap_or(&format!("Merge commit '{source}'"))))?;
+            let text = CommitText { author: text.committer.clone(), ..text };
+            commits.push(self.add_commit(tree, &[self.tip, source], text, None)?);
+        } else if tree == self.objects.find_root_tree(&self.tip)? {
+            commits.clear();
+        } else {
+            commits =
+                vec![self.add_commit(tree, &[self.tip], self.copy_text(&source, message)?, Some(source))?];
         }
-        for commit in &commits {
-            self.objects.copy_object(commit.oid, ObjectKind::Commit, None)?;
-        }
-        let text = self.copy_text(&source, Some(message.unwrap_or(&format!("Merge commit '{source}'"))))?;
-        let text = CommitText { author: text.committer.clone(), ..text };
-        commits.push(self.add_commit(tree, &[self.tip, source], text)?);
-        Ok(commits)
+        Ok(ChangeEffect { added_commits: commits, skipped_oids: Vec::new() })
     }
 
-    fn rebase_commits(&mut self, commits: &[CommitSummary]) -> MergeResult<Vec<CommitSummary>> {
-        let (mut added_commits, initial_size) = (Vec::new(), self.objects.size);
+    /// Applies those of `commits` that have one parent and have not landed. Also returns the resulting tree.
+    fn rebase_commits(
+        &mut self,
+        commits: &[CommitSummary],
+        history: &mut SourceHistory,
+    ) -> MergeResult<(ChangeEffect, ObjectId)> {
+        let (mut effect, initial_size) = (ChangeEffect::default(), self.objects.size);
         let (mut tip, mut tip_tree) = (self.tip, self.objects.find_root_tree(&self.tip)?);
         for commit in commits {
             let [parent] = commit.parents[..] else { continue };
             let new_commit = if parent == tip {
                 self.objects.copy_object(commit.oid, ObjectKind::Commit, None)?;
                 load_summary(&self.objects, commit.oid)?
+            } else if let Some(tree) = self.rebase_tree(commit, history, tip_tree)? {
+                self.add_commit(tree, &[tip], self.copy_text(&commit.oid, None)?, Some(commit.oid))?
             } else {
-                let parent_tree = self.objects.find_root_tree(&parent)?;
-                if self.has_rebased_copy(commit, parent_tree, &commits[commits.len() - 1].oid)? {
-                    continue;
-                }
-                let tree = merge_trees(&mut self.objects, [parent_tree, tip_tree, commit.tree])?;
-                // Git drops a commit that becomes empty, and keeps one that was empty.
-                if tree == tip_tree && commit.tree != parent_tree {
-                    continue;
-                }
-                self.add_commit(tree, &[tip], self.copy_text(&commit.oid, None)?)?
+                effect.skipped_oids.push(commit.oid);
+                continue;
             };
             (tip, tip_tree) = (new_commit.oid, new_commit.tree);
-            added_commits.push(new_commit);
+            effect.added_commits.push(new_commit);
             check_limit("max_landed_size", MAX_LANDED_SIZE, (self.objects.size - initial_size) as u64)?;
         }
-        // Git omits a merge commit, and silently loses the edits that only it has.
-        if let Some(CommitSummary { oid, .. }) = commits.iter().rfind(|commit| commit.parents.len() != 1)
-            && self.probe_tree(|builder| builder.merge_commits(commits))? != tip_tree
-        {
+        Ok((effect, tip_tree))
+    }
+
+    /// Applies `commit`, which has one parent, to `tip_tree`. Returns `None` if the branch has had it.
+    fn rebase_tree(
+        &mut self,
+        commit: &CommitSummary,
+        history: &mut SourceHistory,
+        tip_tree: ObjectId,
+    ) -> MergeResult<Option<ObjectId>> {
+        if history.landed_oids.contains(&commit.oid) {
+            return Ok(None);
+        }
+        let patch = [self.objects.find_root_tree(&commit.parents[0])?, commit.tree];
+        let similar_commits = self.list_similar_commits(history, commit.oid, patch)?;
+        let copy = self.find_copy(patch, &similar_commits)?;
+        history.originals.extend(copy.map(|copy| (copy, commit.oid)));
+        match (merge_trees(&mut self.objects, [patch[0], tip_tree, patch[1]]), copy) {
+            // Later commits have changed the lines of the copy.
+            (Err(MergeError::Conflict(_)), Some(_)) => Ok(None),
+            (Err(error), _) => Err(error),
+            (Ok(tree), Some(_)) => self.check_equal_trees([tip_tree, tree]).map(|()| None),
+            (Ok(tree), None) => {
+                self.check_repeated_edits(patch, [tip_tree, tree], &similar_commits)?;
+                // Git drops a commit that becomes empty, and keeps one that was empty.
+                Ok((tree != tip_tree || patch[0] == patch[1]).then_some(tree))
+            }
+        }
+    }
+
+    /// Git's rebase omits a merge commit, and silently loses the edits that only it has. Fails if `rebased_tree` has.
+    fn check_omitted_commits(
+        &mut self,
+        commits: &[CommitSummary],
+        history: &SourceHistory,
+        rebased_tree: ObjectId,
+    ) -> MergeResult<()> {
+        let is_omitted =
+            |commit: &&CommitSummary| commit.parents.len() != 1 && !history.landed_oids.contains(&commit.oid);
+        let has_tree = |result, expected| match result {
+            Ok(tree) => Ok(tree == expected),
+            Err(MergeError::Conflict(_) | MergeError::Other(Error::InvalidRequest(_))) => Ok(false),
+            Err(error) => Err(error),
+        };
+        for CommitSummary { oid, tree, parents, .. } in commits.iter().rev().filter(is_omitted) {
+            if parents.len() == 2
+                && has_tree(self.probe_tree(|builder| builder.merge_bases(parents, 0)), *tree)?
+            {
+                continue;
+            } else if has_tree(
+                self.probe_tree(|builder| Ok(builder.merge_commits(commits)?.1)),
+                rebased_tree,
+            )? {
+                break;
+            }
             return Err(Error::InvalidRequest(format!(
                 "method=rebase would lose changes of the merge commit {oid}; use squash or merge"
             ))
             .into());
         }
-        Ok(added_commits)
+        Ok(())
     }
 
-    /// Returns whether the branch has a result of a rebase of `commit` that `source` does not reach. Applying `commit`
-    /// again would undo the later changes of its lines.
-    fn has_rebased_copy(
+    /// A merge does not know which of `commits` have landed since its base. Fails if `merged_tree` therefore repeats an
+    /// edit that the branch has undone, or lacks the source's revert of one.
+    fn check_landed_commits(
         &mut self,
-        commit: &CommitSummary,
-        parent_tree: ObjectId,
-        source: &ObjectId,
-    ) -> MergeResult<bool> {
-        let candidates = self.ancestors.iterate_by_fingerprint(commit.fingerprint);
-        for oid in Vec::from_iter(candidates.take(MAX_COMPARED_COMMIT_COUNT)) {
-            let candidate = load_summary(&self.objects, oid)?;
-            let [parent] = candidate.parents[..] else { continue };
-            let trees = [parent_tree, self.objects.find_root_tree(&parent)?, commit.tree];
-            match self.probe_tree(|builder| merge_trees(&mut builder.objects, trees)) {
-                Ok(tree) if tree == candidate.tree => {
-                    let is_stored = self.objects.reader.find_header(&oid)?.is_some();
-                    if !(is_stored && self.ancestors.graph.is_ancestor(&oid, source)?) {
-                        return Ok(true);
-                    }
-                }
-                Ok(_) | Err(MergeError::Conflict(_)) => {}
-                Err(error) => return Err(error),
+        commits: &[CommitSummary],
+        history: &mut SourceHistory,
+        base_tree: ObjectId,
+        merged_tree: ObjectId,
+    ) -> MergeResult<()> {
+        let source = &commits[commits.len() - 1];
+        let mut copies = Vec::from_iter(history.originals.keys().copied());
+        copies.sort_unstable();
+        for copy in copies {
+            if !self.ancestors.is_ancestor(&self.objects, &copy, &source.oid)? {
+                let (object_count, result) =
+                    (self.objects.count_objects(), self.rebase_commits(commits, history));
+                self.check_equal_trees([result?.1, merged_tree])?;
+                self.objects.truncate_objects(object_count);
+                return Ok(());
             }
         }
-        Ok(false)
+        let (patch, tip_tree) = ([base_tree, source.tree], self.objects.find_root_tree(&self.tip)?);
+        let similar_commits = self.list_similar_commits(history, source.oid, patch)?;
+        self.check_repeated_edits(patch, [tip_tree, merged_tree], &similar_commits)
     }
 
     /// Returns the result of `build_tree`, and discards its objects.
@@ -224,21 +333,15 @@ impl<'a> BatchBuilder<'a> {
         result
     }
 
-    /// Returns the tree of a merge of the tip with the last of `commits`, which are all that the tip lacks of it.
-    fn merge_commits(&mut self, commits: &[CommitSummary]) -> MergeResult<ObjectId> {
-        let (mut bases, graph) = (Vec::new(), &mut self.ancestors.graph);
-        'boundary: for oid in list_boundary(commits) {
-            for index in (0..bases.len()).rev() {
-                if graph.is_ancestor(&bases[index], &oid)? {
-                    bases.swap_remove(index);
-                } else if graph.is_ancestor(&oid, &bases[index])? {
-                    continue 'boundary;
-                }
-            }
-            bases.push(oid);
-        }
+    /// Returns the trees of the base and of the result of a merge of the tip with the last of `commits`, which are all
+    /// that the tip lacks of it.
+    fn merge_commits(&mut self, commits: &[CommitSummary]) -> MergeResult<(ObjectId, ObjectId)> {
+        let bases = self.ancestors.graph.list_independent_commits(&list_boundary(commits))?;
         let (base_tree, tip_tree) = (self.merge_bases(&bases, 0)?, self.objects.find_root_tree(&self.tip)?);
-        merge_trees(&mut self.objects, [base_tree, tip_tree, commits[commits.len() - 1].tree])
+        Ok((
+            base_tree,
+            merge_trees(&mut self.objects, [base_tree, tip_tree, commits[commits.len() - 1].tree])?,
+        ))
     }
 
     /// Returns the tree of the only merge base, or the merge of two.
@@ -263,27 +366,50 @@ impl<'a> BatchBuilder<'a> {
         self.objects.load_commit(oid, |commit| {
             let identity_length = memchr::memrchr(b'>', commit.committer).map_or(0, |index| index + 1);
             let time = format!(" {} +0000", self.unix_seconds);
-            let body = match (message, commit.get_encoding()) {
-                (Some(message), _) => format!("\n{}\n", message.trim_end()).into_bytes(),
-                (None, Some(encoding)) => [b"encoding ", encoding, b"\n\n", commit.get_message()].concat(),
-                (None, None) => [b"\n", commit.get_message()].concat(),
-            };
             let committer = [&commit.committer[..identity_length], time.as_bytes()].concat();
-            CommitText { author: commit.author.to_vec(), committer, body }
-        })
+            let mut encoding = commit.get_encoding().filter(|name| message.is_none() || !is_utf8_name(name));
+            // The header `encoding` applies to the identities and to the message, which is in UTF-8 if it is new.
+            if let Some(name) = encoding.take_if(|_| message.is_some_and(|text| !text.is_ascii()))
+                && !(commit.author.is_ascii() && committer.is_ascii())
+            {
+                return Err(Error::InvalidRequest(format!(
+                    "message must be ASCII, because the author or committer of {oid} has the encoding {}",
+                    quote_bytes(name)
+                )));
+            }
+            let message = message.map_or_else(
+                || commit.get_message().to_vec(),
+                |text| format!("{}\n", text.trim_end()).into(),
+            );
+            Ok(CommitText {
+                author: commit.author.to_vec(),
+                committer,
+                encoding: encoding.map(Vec::from),
+                message,
+            })
+        })?
     }
 
+    /// `source` is the commit that the new one replaces.
     fn add_commit(
         &mut self,
         tree: ObjectId,
         parents: &[ObjectId],
         text: CommitText,
+        source: Option<ObjectId>,
     ) -> Result<CommitSummary> {
         let mut data = format!("tree {tree}\n").into_bytes();
         parents.iter().try_for_each(|parent| writeln!(data, "parent {parent}"))?;
-        let CommitText { author, committer, body } = text;
-        data.extend([b"author ", &author[..], b"\ncommitter ", &committer, b"\n", &body].concat());
+        let CommitText { author, committer, encoding, message } = text;
+        data.extend([b"author ", &author[..], b"\ncommitter ", &committer, b"\n"].concat());
+        data.extend(encoding.into_iter().flat_map(|name| [b"encoding ", &name[..], b"\n"].concat()));
+        source.into_iter().try_for_each(|source| writeln!(data, "{SOURCE_HEADER} {source} {tree}"))?;
+        data.extend([b"\n", &message[..]].concat());
         let oid = self.objects.add_object(ObjectKind::Commit, data, None)?;
         load_summary(&self.objects, oid)
     }
+}
+
+fn is_utf8_name(encoding: &[u8]) -> bool {
+    encoding.eq_ignore_ascii_case(b"utf-8") || encoding.eq_ignore_ascii_case(b"utf8")
 }

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use refquorum_types::ObjectId;
 
+use super::budget::{Budget, COST_PER_ITEM};
 use crate::delta::create_delta;
 use crate::memory::PeakSize;
 use crate::object::{Commit, TreeDiff};
@@ -14,6 +15,9 @@ use crate::{
 
 /// The replicas fetch a larger object of a source, so that the other changes do not wait for its delta.
 const MAX_COPIED_SIZE: u64 = 1 << 20;
+
+/// The cost of the hash, the delta and the compression of a byte of a new object.
+const COST_PER_NEW_BYTE: usize = 4;
 
 struct NewObject {
     oid: ObjectId,
@@ -32,6 +36,7 @@ enum NewContent {
 /// The stored objects, and those of the pack in memory.
 pub(super) struct NewObjects<'a> {
     pub reader: ObjectReader<'a>,
+    pub budget: Budget<'a>,
     objects: Vec<NewObject>,
     indexes: OidMap<usize>,
     /// The stored delta bases. A pack that had one of them again could contain a cycle of deltas.
@@ -46,7 +51,16 @@ pub(super) struct NewObjects<'a> {
 impl<'a> NewObjects<'a> {
     pub fn new(reader: ObjectReader<'a>) -> Self {
         let (objects, indexes, stored_bases, unreplicated_oids, size, peak_size) = Default::default();
-        Self { reader, objects, indexes, stored_bases, unreplicated_oids, size, peak_size }
+        Self {
+            reader,
+            budget: Budget::new(reader),
+            objects,
+            indexes,
+            stored_bases,
+            unreplicated_oids,
+            size,
+            peak_size,
+        }
     }
 
     pub fn count_objects(&self) -> usize {
@@ -61,6 +75,7 @@ impl<'a> NewObjects<'a> {
     }
 
     pub fn find_size(&self, oid: &ObjectId) -> Result<u64> {
+        self.budget.charge_cost(COST_PER_ITEM)?;
         match self.indexes.get(oid) {
             Some(index) => Ok(self.objects[*index].size as u64),
             None => Ok(self.reader.get_entry(oid)?.header.size),
@@ -68,14 +83,15 @@ impl<'a> NewObjects<'a> {
     }
 
     pub fn load_data(&self, oid: &ObjectId, kind: ObjectKind) -> Result<Bytes> {
-        match self.indexes.get(oid).map(|index| &self.objects[*index]) {
+        let data = match self.indexes.get(oid).map(|index| &self.objects[*index]) {
             Some(NewObject { kind: new_kind, content: NewContent::Inflated { data, .. }, .. })
                 if *new_kind == kind =>
             {
-                Ok(data.clone())
+                data.clone()
             }
-            _ => self.reader.load_data(oid, kind),
-        }
+            _ => self.reader.load_data(oid, kind)?,
+        };
+        self.budget.charge_cost(COST_PER_ITEM + data.len()).map(|()| data)
     }
 
     /// `None` stands for an empty directory.
@@ -100,6 +116,7 @@ impl<'a> NewObjects<'a> {
         data: Vec<u8>,
         previous: Option<ObjectId>,
     ) -> Result<ObjectId> {
+        self.budget.charge_cost(COST_PER_NEW_BYTE * data.len())?;
         let oid = hash_object(self.reader.get_object_format(), kind, &data)?;
         self.insert_object(oid, kind, data.into(), previous).map(|()| oid)
     }

@@ -3,11 +3,10 @@
 
 use refquorum_types::ObjectId;
 
+use super::lines::MAX_MERGED_FILE_SIZE;
 use super::objects::NewObjects;
-use super::tree_edits::{Path, compare_entries, get_tree, is_regular_file};
-use super::trees::{MAX_MERGED_FILE_SIZE, MAX_PATH_DEPTH, charge_path};
+use super::tree_edits::{Path, charge_path, check_path_depth, compare_entries, get_tree, is_regular_file};
 use crate::chunk_lengths::ChunkLengths;
-use crate::error::check_limit;
 use crate::{ObjectKind, OidMap, Result};
 
 const MIN_SIMILARITY_PERCENT: u64 = 50;
@@ -17,6 +16,7 @@ const MAX_CANDIDATE_COUNT: usize = 7000;
 /// These bound the time for which the other changes of the branch wait.
 const MAX_COMPARED_ENTRY_COUNT: usize = 200_000;
 const MAX_COMPARED_SIZE: u64 = 256 << 20;
+const COST_PER_CANDIDATE: usize = 32;
 const DELETED: usize = 0;
 const ADDED: usize = 1;
 
@@ -95,8 +95,9 @@ impl Candidates {
         path: &mut Vec<Vec<u8>>,
         [old, new]: [Option<ObjectId>; 2],
     ) -> Result<()> {
-        check_limit("max_path_depth", MAX_PATH_DEPTH, path.len() as u64)?;
-        for (name, versions) in compare_entries(objects, old, new)? {
+        check_path_depth(path)?;
+        let (changes, size) = compare_entries(objects, old, new)?;
+        for (name, versions) in changes {
             self.entry_count += 1;
             if self.entry_count > MAX_COMPARED_ENTRY_COUNT {
                 break;
@@ -116,6 +117,7 @@ impl Candidates {
             self.add_directory(objects, path, versions.map(get_tree))?;
             path.pop();
         }
+        objects.budget.release_memory(size);
         Ok(())
     }
 
@@ -135,6 +137,9 @@ impl Candidates {
         } else if self.unpaired_indexes.iter().any(|indexes| indexes.len() > MAX_CANDIDATE_COUNT) {
             return Ok(None);
         }
+        objects
+            .budget
+            .charge_cost(COST_PER_CANDIDATE * self.unpaired_indexes.iter().map(Vec::len).sum::<usize>())?;
         let [sources, targets] = list_same_names(&self.unpaired_indexes);
         if let ([_], &[target]) = (&sources[..], &targets[..])
             && self.indexes_by_oid[&self.files[ADDED][target].oid][DELETED].is_empty()
@@ -185,6 +190,7 @@ impl Candidates {
         if max_size > MAX_MERGED_FILE_SIZE || self.compared_size > MAX_COMPARED_SIZE {
             return Ok(None);
         }
+        objects.budget.charge_cost(max_size as usize)?;
         let common_size =
             source.load_chunk_lengths(objects)?.compute_common_size(target.load_chunk_lengths(objects)?);
         Ok(Some(is_sufficient(common_size)))
@@ -197,7 +203,7 @@ impl Candidate {
             Some(lengths) => lengths,
             absent => {
                 let lengths = ChunkLengths::from_content(&objects.load_data(&self.oid, ObjectKind::Blob)?);
-                objects.reader.charge_bytes(lengths.estimate_memory())?;
+                objects.budget.charge_memory(lengths.estimate_memory())?;
                 absent.insert(lengths)
             }
         })

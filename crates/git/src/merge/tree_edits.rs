@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use refquorum_types::ObjectId;
 
+use super::budget::COST_PER_ITEM;
 use super::objects::NewObjects;
+use crate::error::check_limit;
 use crate::object::{FileMode, TreeDiff, TreeEntry, TreeIterator, encode_tree};
 use crate::{ObjectKind, Result, SyntaxError};
 
@@ -13,11 +15,32 @@ pub(super) type Path = [Vec<u8>];
 /// The canonical mode and the oid of a path in one tree.
 pub(super) type Version = Option<(FileMode, ObjectId)>;
 pub(super) type Edit = (Vec<Vec<u8>>, Version);
+type ChangedEntries = BTreeMap<Vec<u8>, [Version; 2]>;
+type FileVisitor<'a, const N: usize> = dyn FnMut(&Path, [[Version; 2]; N]) -> Result<()> + 'a;
 
+/// Bounds the recursion.
+const MAX_PATH_DEPTH: u64 = 256;
+/// The memory of a changed entry and of its versions in other trees, without its name.
+const BYTES_PER_CHANGED_ENTRY: usize = 384;
+/// The memory of one component of a path, without its bytes.
+const BYTES_PER_COMPONENT: usize = 128;
+/// The memory of a tree and of its parsed entries, per byte of the tree.
+const PARSED_SIZE_FACTOR: usize = 6;
 /// Only an import can have stored such a tree.
 const UNSORTED_ERROR: SyntaxError = SyntaxError("a tree with unsorted or repeated names cannot be merged");
 
-fn get_version(entry: &TreeEntry<'_>) -> Version {
+pub(super) fn check_path_depth(path: &Path) -> Result<()> {
+    check_limit("max_path_depth", MAX_PATH_DEPTH, path.len() as u64)
+}
+
+/// Charges a copy of `path`.
+pub(super) fn charge_path(objects: &NewObjects<'_>, path: &Path) -> Result<()> {
+    let size = path.iter().map(|name| BYTES_PER_COMPONENT + name.len()).sum();
+    objects.budget.charge_cost(2 * size)?;
+    objects.budget.charge_memory(size)
+}
+
+pub(super) fn get_version(entry: &TreeEntry<'_>) -> Version {
     Some((entry.mode.normalize_mode().unwrap_or(entry.mode), entry.oid))
 }
 
@@ -56,18 +79,22 @@ pub(super) fn find_entries(
     Ok(versions)
 }
 
-/// Returns the names whose versions differ between two directories.
+/// Returns the names whose versions differ between two directories, and their charged size, which the caller releases.
 pub(super) fn compare_entries(
     objects: &NewObjects<'_>,
     old: Option<ObjectId>,
     new: Option<ObjectId>,
-) -> Result<BTreeMap<Vec<u8>, [Version; 2]>> {
-    let mut changes = BTreeMap::<_, [Version; 2]>::new();
-    let Some(oid) = new.or(old) else { return Ok(changes) };
+) -> Result<(ChangedEntries, usize)> {
+    let (mut changes, mut total_size) = (ChangedEntries::new(), 0);
+    let Some(oid) = new.or(old) else { return Ok((changes, 0)) };
     let (old_data, new_data) = (objects.load_tree(old)?, objects.load_tree(new)?);
     objects.reader.charge_object((old_data.len() + new_data.len()) as u64)?;
     for change in TreeDiff::new(objects.reader.get_object_format(), &old_data, &new_data) {
         let change = change.map_err(|error| error.attach_object(&oid, ObjectKind::Tree))?;
+        let size = BYTES_PER_CHANGED_ENTRY + change.new.or(change.old).map_or(0, |entry| entry.name.len());
+        objects.budget.charge_cost(COST_PER_ITEM)?;
+        objects.budget.charge_memory(size)?;
+        total_size += size;
         for (side, entry) in [change.old, change.new].iter().enumerate() {
             let Some(entry) = entry else { continue };
             let version = &mut changes.entry(entry.name.to_vec()).or_default()[side];
@@ -77,7 +104,47 @@ pub(super) fn compare_entries(
         }
     }
     changes.retain(|_, [old, new]| old != new);
-    Ok(changes)
+    Ok((changes, total_size))
+}
+
+/// Visits each file that differs within every pair of root trees. The pair with the fewest differences should be first.
+pub(super) fn visit_common_files<const N: usize>(
+    objects: &NewObjects<'_>,
+    pairs: [[ObjectId; 2]; N],
+    visit_file: &mut FileVisitor<'_, N>,
+) -> Result<()> {
+    visit_directory(objects, &mut Vec::new(), pairs.map(|pair| pair.map(Some)), visit_file)
+}
+
+fn visit_directory<const N: usize>(
+    objects: &NewObjects<'_>,
+    path: &mut Vec<Vec<u8>>,
+    pairs: [[Option<ObjectId>; 2]; N],
+    visit_file: &mut FileVisitor<'_, N>,
+) -> Result<()> {
+    if pairs.iter().any(|[old, new]| old == new) {
+        return Ok(());
+    }
+    check_path_depth(path)?;
+    let (changes, size) = compare_entries(objects, pairs[0][0], pairs[0][1])?;
+    let names = Vec::from_iter(changes.keys().map(Vec::as_slice));
+    let columns = pairs[1..].as_flattened().iter().map(|tree| find_entries(objects, *tree, &names));
+    let columns = columns.collect::<Result<Vec<_>>>()?;
+    for (index, (name, first_pair)) in changes.into_iter().enumerate() {
+        let mut versions = [first_pair; N];
+        for (version, column) in versions[1..].as_flattened_mut().iter_mut().zip(&columns) {
+            *version = column[index];
+        }
+        path.push(name);
+        let files = versions.map(|pair| pair.map(|version| version.filter(|(mode, _)| !mode.is_tree())));
+        if files.iter().all(|[old, new]| old != new) {
+            visit_file(path, files)?;
+        }
+        visit_directory(objects, path, versions.map(|pair| pair.map(get_tree)), visit_file)?;
+        path.pop();
+    }
+    objects.budget.release_memory(size);
+    Ok(())
 }
 
 /// Applies the sorted `edits` to `tree`, which is at their first `depth` components. Returns `None` for an empty directory.
@@ -88,6 +155,7 @@ pub(super) fn apply_edits(
     depth: usize,
 ) -> Result<Option<ObjectId>> {
     let (data, mut entries) = (objects.load_tree(tree)?, Vec::new());
+    objects.budget.charge_memory(PARSED_SIZE_FACTOR * data.len())?;
     if let Some(oid) = tree {
         let attach_tree = |error: SyntaxError| error.attach_object(&oid, ObjectKind::Tree);
         for entry in TreeIterator::new(objects.reader.get_object_format(), &data) {
@@ -134,7 +202,8 @@ pub(super) fn apply_edits(
     let mut indexes = 0..;
     entries.retain(|_| indexes.next().is_some_and(|index| removed_indexes.binary_search(&index).is_err()));
     entries.extend(added_entries);
-    (!entries.is_empty())
-        .then(|| objects.add_object(ObjectKind::Tree, encode_tree(&mut entries), tree))
-        .transpose()
+    let oid =
+        (!entries.is_empty()).then(|| objects.add_object(ObjectKind::Tree, encode_tree(&mut entries), tree));
+    objects.budget.release_memory(PARSED_SIZE_FACTOR * data.len());
+    oid.transpose()
 }

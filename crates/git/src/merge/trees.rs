@@ -3,37 +3,26 @@
 //! It visits only the paths that the change has modified. It looks for a rename only where one can alter the result: if
 //! one side lacks a file that the other has changed or lacks too.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use refquorum_types::ObjectId;
 
+use super::MergeResult;
 use super::attributes::has_text_driver;
-use super::lines::merge_lines;
+use super::conflicts::Conflicts;
+use super::lines::merge_blobs;
 use super::objects::NewObjects;
 use super::renames::{Destination, RenameSearch};
 use super::tree_edits::{
-    Path, Version, apply_edits, compare_entries, find_entries, find_version, get_tree, is_regular_file,
+    Path, Version, apply_edits, charge_path, check_path_depth, compare_entries, find_entries, find_version,
+    get_tree, is_regular_file,
 };
-use super::{MergeError, MergeResult};
-use crate::error::check_limit;
 use crate::object::FileMode;
 use crate::{ObjectKind, Result};
 
-/// Bounds the recursion.
-pub(super) const MAX_PATH_DEPTH: u64 = 256;
-/// A larger file that both sides have changed is a conflict, because the other changes wait for its merge.
-pub(super) const MAX_MERGED_FILE_SIZE: u64 = 4 << 20;
-const MAX_CONFLICT_COUNT: usize = 100;
-/// The memory of one component of an edited path, without its bytes.
-const BYTES_PER_COMPONENT: usize = 128;
-
 /// Returns the result if at most one side differs from `base`, or both agree.
-fn merge_values<T: PartialEq>([base, ours, theirs]: [T; 3]) -> Option<T> {
+pub(super) fn merge_values<T: PartialEq>([base, ours, theirs]: [T; 3]) -> Option<T> {
     if base == ours { Some(theirs) } else { (base == theirs || ours == theirs).then_some(ours) }
-}
-
-pub(super) fn charge_path(objects: &NewObjects<'_>, path: &Path) -> Result<()> {
-    objects.reader.charge_bytes(path.iter().map(|name| BYTES_PER_COMPONENT + name.len()).sum())
 }
 
 struct TreeMerge<'m, 'a> {
@@ -43,11 +32,18 @@ struct TreeMerge<'m, 'a> {
     edits: BTreeMap<Vec<Vec<u8>>, Version>,
     /// The files that both sides have changed, and at least one has removed.
     removed_files: Vec<(Vec<Vec<u8>>, [Version; 3])>,
-    conflicts: BTreeSet<Vec<u8>>,
+    conflicts: Conflicts,
 }
 
 /// Returns the merged root tree.
-pub(super) fn merge_trees(
+pub(super) fn merge_trees(objects: &mut NewObjects<'_>, roots: [ObjectId; 3]) -> MergeResult<ObjectId> {
+    let memory_size = objects.budget.get_memory_size();
+    let result = merge_roots(objects, roots);
+    objects.budget.restore_memory_size(memory_size);
+    result
+}
+
+fn merge_roots(
     objects: &mut NewObjects<'_>,
     roots @ [base, ours, theirs]: [ObjectId; 3],
 ) -> MergeResult<ObjectId> {
@@ -62,9 +58,7 @@ pub(super) fn merge_trees(
     merge.merge_directory(&mut Vec::new(), roots.map(Some))?;
     merge.merge_removed_files()?;
     let TreeMerge { edits, conflicts, .. } = merge;
-    if !conflicts.is_empty() {
-        return Err(MergeError::Conflict(Vec::from_iter(conflicts)));
-    }
+    conflicts.check_empty()?;
     match apply_edits(objects, Some(ours), &Vec::from_iter(edits), 0)? {
         Some(tree) => Ok(tree),
         None => Ok(objects.add_object(ObjectKind::Tree, Vec::new(), None)?),
@@ -72,21 +66,17 @@ pub(super) fn merge_trees(
 }
 
 impl TreeMerge<'_, '_> {
-    fn record_conflict(&mut self, path: &Path) {
-        if self.conflicts.len() < MAX_CONFLICT_COUNT {
-            self.conflicts.insert(path.join(&b'/'));
-        }
-    }
-
     fn merge_directory(
         &mut self,
         path: &mut Vec<Vec<u8>>,
         [base, ours, theirs]: [Option<ObjectId>; 3],
     ) -> Result<()> {
-        check_limit("max_path_depth", MAX_PATH_DEPTH, path.len() as u64)?;
-        let mut changes = compare_entries(self.objects, base, theirs)?;
+        check_path_depth(path)?;
+        let (mut changes, mut size) = compare_entries(self.objects, base, theirs)?;
         if theirs.is_none() {
-            for (name, [base_version, _]) in compare_entries(self.objects, base, ours)? {
+            let (our_changes, our_size) = compare_entries(self.objects, base, ours)?;
+            size += our_size;
+            for (name, [base_version, _]) in our_changes {
                 changes.entry(name).or_insert([base_version, None]);
             }
         }
@@ -94,15 +84,15 @@ impl TreeMerge<'_, '_> {
             find_entries(self.objects, ours, &Vec::from_iter(changes.keys().map(Vec::as_slice)))?;
         for ((name, [base_version, their_version]), our_version) in changes.into_iter().zip(our_versions) {
             path.push(name);
-            charge_path(self.objects, path)?;
             // The other side may have renamed the directory, in which case Git asks where the new entry belongs.
             if base_version.is_none() && (ours.is_none() || theirs.is_none()) {
-                self.record_conflict(path);
+                self.conflicts.add_path(path);
             } else {
                 self.merge_entry(path, [base_version, our_version, their_version])?;
             }
             path.pop();
         }
+        self.objects.budget.release_memory(size);
         Ok(())
     }
 
@@ -113,13 +103,15 @@ impl TreeMerge<'_, '_> {
     ) -> Result<()> {
         let count_trees = || versions.into_iter().filter_map(get_tree).count();
         if base == ours {
+            charge_path(self.objects, path)?;
             self.edits.insert(path.clone(), theirs);
         } else if count_trees() == versions.iter().flatten().count() {
             // Equal directories are merged too, because the sides may have moved a file to different paths.
             self.merge_directory(path, versions.map(get_tree))?;
         } else if count_trees() > 0 {
-            self.record_conflict(path);
+            self.conflicts.add_path(path);
         } else if ours.is_none() || theirs.is_none() {
+            charge_path(self.objects, path)?;
             self.removed_files.push((path.clone(), versions));
         } else if ours != theirs {
             self.merge_file(path, versions)?;
@@ -149,7 +141,7 @@ impl TreeMerge<'_, '_> {
                     new_path
                 }
                 _ => {
-                    self.record_conflict(&path);
+                    self.conflicts.add_path(&path);
                     continue;
                 }
             };
@@ -160,6 +152,7 @@ impl TreeMerge<'_, '_> {
     }
 
     fn merge_file(&mut self, path: &Path, versions: [Version; 3]) -> Result<()> {
+        charge_path(self.objects, path)?;
         let mut version: Option<(FileMode, ObjectId)> = None;
         if let [Some(base), Some(ours), Some(theirs)] =
             versions.map(|version| version.filter(is_regular_file))
@@ -169,7 +162,7 @@ impl TreeMerge<'_, '_> {
         }
         match version {
             Some(_) => drop(self.edits.insert(path.to_vec(), version)),
-            None => self.record_conflict(path),
+            None => self.conflicts.add_path(path),
         }
         Ok(())
     }
@@ -184,15 +177,7 @@ impl TreeMerge<'_, '_> {
                 return Ok(None);
             }
         }
-        let mut texts = Vec::new();
-        for oid in &oids {
-            if self.objects.find_size(oid)? > MAX_MERGED_FILE_SIZE {
-                return Ok(None);
-            }
-            texts.push(self.objects.load_data(oid, ObjectKind::Blob)?);
-        }
-        self.objects.reader.charge_object(texts.iter().map(|text| text.len() as u64).sum())?;
-        let text = merge_lines([&texts[0], &texts[1], &texts[2]]);
+        let text = merge_blobs(self.objects, oids)?;
         text.map(|text| self.objects.add_object(ObjectKind::Blob, text, Some(oids[1]))).transpose()
     }
 }

@@ -91,8 +91,13 @@ impl<'a> Commit<'a> {
 
     /// Returns the value of the `encoding` header, which names the character set of the identities and the message.
     pub fn get_encoding(&self) -> Option<&'a [u8]> {
+        self.find_header("encoding")
+    }
+
+    /// Returns the first line of the value of the header `name`, which follows the committer.
+    pub(crate) fn find_header(&self, name: &str) -> Option<&'a [u8]> {
         let mut headers = self.remainder.split(|byte| *byte == b'\n').take_while(|line| !line.is_empty());
-        headers.find_map(|line| line.strip_prefix(b"encoding "))
+        headers.find_map(|line| line.strip_prefix(name.as_bytes())?.strip_prefix(b" "))
     }
 
     pub fn get_message(&self) -> &'a [u8] {

@@ -7,12 +7,6 @@ use refquorum_git::{ObjectKind, PackWriter, hash_object};
 
 use super::*;
 
-fn read_file(repository: &Repository, commit: ObjectId, path: &str) -> Option<String> {
-    let reader = repository.get_reader();
-    let (_, oid) = reader.find_path(&commit, path.as_bytes()).unwrap()?;
-    Some(String::from_utf8(reader.read_object(&oid).unwrap().data.into()).unwrap())
-}
-
 #[test]
 fn follows_the_merge_attribute_like_git() {
     let cases = [
@@ -106,7 +100,7 @@ fn copies_the_unreplicated_objects_of_a_source_into_the_pack() {
         let cache = &mut AncestorCache::default();
         let mut builder = BatchBuilder::new(repository.get_reader(), cache, tip, 0).unwrap();
         let oids: Vec<_> = manifest.entries.iter().map(|entry| entry.oid).collect();
-        let oid = builder.add_change(&create_change(source, method), &oids).unwrap();
+        let oid = builder.add_change(&create_change(source, method), &oids).unwrap().oid;
         peer.store_pack(builder.build_pack().unwrap().into()).unwrap();
         assert_eq!(read_file(&peer, oid, "c/d/e").unwrap(), "e");
     }

@@ -1,9 +1,14 @@
 //! Compares landings with stock Git.
 
 mod cases;
+mod continued_branches;
 mod generator;
+mod landed_commits;
+mod limits;
 mod random_histories;
 mod replay;
+
+use std::ops::Range;
 
 use refquorum_git::merge::{AncestorCache, BatchBuilder, Change, LandingMethod, MergeError};
 use refquorum_git::object::Commit;
@@ -23,7 +28,7 @@ fn land_changes(
     changes: &[Change],
 ) -> Vec<Result<ObjectId, MergeError>> {
     let mut builder = BatchBuilder::new(repository.get_reader(), cache, tip, 1_700_000_000).unwrap();
-    let results = changes.iter().map(|change| builder.add_change(change, &[])).collect();
+    let results = changes.iter().map(|change| Ok(builder.add_change(change, &[])?.oid)).collect();
     repository.store_pack(builder.build_pack().unwrap().into()).unwrap();
     results
 }
@@ -39,6 +44,19 @@ fn land_change(
 
 fn read_tree(repository: &Repository, commit: &ObjectId) -> ObjectId {
     Commit::parse_bytes(SHA1, &repository.get_reader().read_object(commit).unwrap().data).unwrap().tree
+}
+
+fn read_file(repository: &Repository, commit: ObjectId, path: &str) -> Option<String> {
+    let reader = repository.get_reader();
+    let (_, oid) = reader.find_path(&commit, path.as_bytes()).unwrap()?;
+    Some(String::from_utf8(reader.read_object(&oid).unwrap().data.into()).unwrap())
+}
+
+/// `MERGE_FIRST_SEED` and `MERGE_CASE_COUNT` select other cases.
+fn select_seeds(default_count: u64) -> Range<u64> {
+    let read_variable = |name, default| std::env::var(name).map_or(default, |value| value.parse().unwrap());
+    let first_seed = read_variable("MERGE_FIRST_SEED", 0);
+    first_seed..first_seed + read_variable("MERGE_CASE_COUNT", default_count)
 }
 
 /// Returns the output of `git merge-tree` for each pair of commits, or nothing for one on which Git fails.

@@ -1,18 +1,10 @@
-//! `MERGE_FIRST_SEED` and `MERGE_CASE_COUNT` select other cases.
-
-use std::ops::Range;
+//! Random merges, and random sequences of changes.
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::generator::Generator;
 use super::*;
-
-fn select_seeds(default_count: u64) -> Range<u64> {
-    let read_variable = |name, default| std::env::var(name).map_or(default, |value| value.parse().unwrap());
-    let first_seed = read_variable("MERGE_FIRST_SEED", 0);
-    first_seed..first_seed + read_variable("MERGE_CASE_COUNT", default_count)
-}
 
 #[test]
 fn merges_like_git_or_reports_a_conflict() {
@@ -36,7 +28,11 @@ fn merges_like_git_or_reports_a_conflict() {
 }
 
 /// Lands `change` on `tip` with Git's commands, and returns whether they succeed.
-fn land_with_git(git: &GitDirectory, tip: ObjectId, Change { source, method, .. }: &Change) -> bool {
+pub(super) fn land_with_git(
+    git: &GitDirectory,
+    tip: ObjectId,
+    Change { source, method, .. }: &Change,
+) -> bool {
     git.run_git(&format!("checkout -q -f --detach {tip}"));
     let command = match method {
         LandingMethod::Rebase => format!("rebase -q {tip} {source}"),
@@ -56,11 +52,15 @@ fn land_with_git(git: &GitDirectory, tip: ObjectId, Change { source, method, .. 
     is_success
 }
 
-/// Returns whether the branch has a copy of a commit that only `source` reaches. Each original has its own message.
-fn has_repeated_commit(git: &GitDirectory, tip: ObjectId, source: ObjectId) -> bool {
-    let [ours, theirs] = [(source, tip), (tip, source)]
-        .map(|(start, end)| git.run_git(&format!("log --format=%s {start}..{end}")));
-    theirs.lines().any(|message| ours.lines().any(|other| other == message))
+/// Rebases only the commits of `source` that no element of `landed_sources` reaches, and returns whether that succeeds.
+fn rebase_new_commits(
+    git: &GitDirectory,
+    tip: ObjectId,
+    source: ObjectId,
+    landed_sources: &[String],
+) -> bool {
+    let upstream = git.run_git(&format!("merge-base {source} {}", landed_sources.join(" ")));
+    git.try_git(&format!("rebase -q --onto {tip} {} {source}", upstream.trim()), b"").status.success()
 }
 
 #[test]
@@ -73,6 +73,7 @@ fn lands_batches_like_single_changes_and_like_git() {
         let (mut generator, mut cache) = (Generator::new(seed), AncestorCache::default());
         let files = generator.generate_files(24);
         let mut tip = files.commit_files(&repository, &[], &format!("Base {seed}"));
+        let mut landed_sources = vec![tip.to_string()];
         // A change continues any earlier one, which may have landed by any method or not at all.
         let (mut sources, mut changes) = (vec![(tip, files)], Vec::new());
         for change_index in 0..12 {
@@ -108,19 +109,19 @@ fn lands_batches_like_single_changes_and_like_git() {
                     |name: &str| git.run_git(&format!("log --topo-order --format=%T,%an,%s {name} ^{tip}"));
                 let expected = is_clean.then(|| describe_history("HEAD"));
                 let actual = Some(describe_history(&oid.to_string()));
-                // Git applies a commit again if it was empty, or if its first rebase has changed the context of its patch.
-                if actual != expected
-                    && change.method == LandingMethod::Rebase
-                    && has_repeated_commit(&git, tip, change.source)
-                {
+                // Git applies a commit again if it was empty or squashed, or if its first rebase has changed its context.
+                if actual != expected && change.method == LandingMethod::Rebase {
+                    let is_clean = rebase_new_commits(&git, tip, change.source, &landed_sources);
+                    assert_eq!(actual, is_clean.then(|| describe_history("HEAD")), "{context}");
                     different_count += 1;
                 } else {
                     assert_eq!(actual, expected, "{context}");
                 }
+                landed_sources.extend((oid != tip).then(|| change.source.to_string()));
                 (tip, landed_count) = (oid, landed_count + 1);
             }
         }
     }
     println!("clean_count={clean_count}, landed_count={landed_count}, different_count={different_count}");
-    assert!(landed_count > clean_count * 3 / 4 && different_count <= clean_count / 20);
+    assert!(landed_count > clean_count * 3 / 4);
 }

@@ -1,0 +1,163 @@
+//! Changes that would exhaust the stack, the memory or the time of a landing replica.
+
+use LandingMethod::{Rebase, Squash};
+use refquorum_git::object::{FileMode, encode_commit};
+use refquorum_git::{Error, MemoryBudget, ObjectKind, ShortagePolicy};
+
+use super::*;
+
+type Entry = (FileMode, ObjectId);
+
+fn store_file(repository: &Repository, text: &str) -> Entry {
+    (FileMode::FILE, repository.source.insert_object(ObjectKind::Blob, text.as_bytes()).unwrap())
+}
+
+fn store_directory(repository: &Repository, entries: impl IntoIterator<Item = (String, Entry)>) -> Entry {
+    let entries = Vec::from_iter(entries);
+    let entries = Vec::from_iter(entries.iter().map(|(name, (mode, oid))| (*mode, name.as_str(), *oid)));
+    (FileMode::TREE, repository.source.insert_object(ObjectKind::Tree, &create_tree(&entries)).unwrap())
+}
+
+fn store_commit(repository: &Repository, (_, tree): Entry, parents: &[ObjectId], message: &str) -> ObjectId {
+    let data = encode_commit(&tree, parents, &create_signature(), &create_signature(), message.as_bytes());
+    repository.source.insert_object(ObjectKind::Commit, &data).unwrap()
+}
+
+/// Returns a tip and a source. `store_root` gets 0 for their base, 1 for the tip and 2 for the source.
+fn store_sides(repository: &Repository, store_root: impl Fn(usize) -> Entry) -> [ObjectId; 2] {
+    let base = store_commit(repository, store_root(0), &[], "Base");
+    [1, 2].map(|side| store_commit(repository, store_root(side), &[base], "Side"))
+}
+
+/// Applies `sources` in one batch, within `memory_budget`.
+fn apply_sources(
+    repository: &Repository,
+    memory_budget: u64,
+    tip: ObjectId,
+    sources: &[ObjectId],
+) -> Result<(), MergeError> {
+    let (reservation, cache) = (
+        MemoryBudget::new(memory_budget).create_reservation(ShortagePolicy::Fail),
+        &mut AncestorCache::default(),
+    );
+    let mut builder =
+        BatchBuilder::new(repository.get_reader().with_reservation(&reservation), cache, tip, 0)?;
+    sources.iter().try_for_each(|source| builder.add_change(&create_change(*source, Squash), &[]).map(drop))
+}
+
+fn assert_limit<T: std::fmt::Debug>(result: Result<T, MergeError>, expected: &str) {
+    assert!(
+        matches!(&result, Err(MergeError::Other(Error::LimitExceeded { name, .. })) if *name == expected),
+        "result={result:?}"
+    );
+}
+
+#[test]
+fn merges_a_file_whose_diff_recurses_once_per_line() {
+    let build_text = |title: &str, has_previous_ids: bool| {
+        let format_record =
+            |id: u32| if has_previous_ids { format!("{id}\n{}\n", id - 1) } else { format!("{id}\n") };
+        format!("{title}\n#\nid\n0\n{}", String::from_iter((1..12_000).map(format_record)))
+    };
+    let (repository, texts) = (Repository::new(SHA1), [("old", true), ("new", true), ("old", false)]);
+    let [tip, source] = store_sides(&repository, |side| {
+        store_directory(
+            &repository,
+            [("file".into(), store_file(&repository, &build_text(texts[side].0, texts[side].1)))],
+        )
+    });
+    let oid = land_change(&repository, tip, source, Rebase).unwrap();
+    assert_eq!(read_file(&repository, oid, "file").unwrap(), build_text("new", false));
+}
+
+#[test]
+fn charges_the_entries_of_all_open_directories() {
+    let repository = Repository::new(SHA1);
+    let [tip, source] = store_sides(&repository, |side| {
+        let file = store_file(&repository, &side.to_string());
+        (0..100).fold(file, |entry, _| {
+            let added_files = (0..if side == 2 { 2000 } else { 0 }).map(|index| (format!("x{index}"), file));
+            store_directory(&repository, added_files.chain([("a".into(), entry)]))
+        })
+    });
+    let (budget, cache) = (MemoryBudget::new(32 << 20), &mut AncestorCache::default());
+    let reservation = budget.create_reservation(ShortagePolicy::Fail);
+    let mut builder =
+        BatchBuilder::new(repository.get_reader().with_reservation(&reservation), cache, tip, 0).unwrap();
+    repository.take_lookup_count();
+    assert_limit(builder.add_change(&create_change(source, Squash), &[]), "memory_budget");
+    // The limit applies during the descent, before the innermost directory is in memory.
+    let lookup_count = repository.take_lookup_count();
+    assert!(lookup_count < 200, "lookup_count={lookup_count}");
+}
+
+#[test]
+fn releases_the_memory_of_each_change() {
+    let repository = Repository::new(SHA1);
+    let files = Vec::from_iter((0..2000).map(|index| store_file(&repository, &format!("{index}\n"))));
+    let store_root = |name: &str, changed_index| {
+        let changed_file = store_file(&repository, &format!("{changed_index}\nchanged\n"));
+        let entries = (0..).zip(&files).map(|(index, file)| {
+            (format!("{index}"), if index == changed_index { changed_file } else { *file })
+        });
+        store_directory(&repository, [(name.into(), store_directory(&repository, entries))])
+    };
+    let base = store_commit(&repository, store_root("old", -1), &[], "Base");
+    let tip = store_commit(&repository, store_root("new", -1), &[base], "Move");
+    let sources = Vec::from_iter(
+        (0..40).map(|index| store_commit(&repository, store_root("old", index), &[base], "Edit")),
+    );
+    apply_sources(&repository, 32 << 20, tip, &sources).unwrap();
+}
+
+#[test]
+fn bounds_the_size_of_the_conflicting_paths() {
+    let repository = Repository::new(SHA1);
+    let [tip, source] = store_sides(&repository, |side| {
+        let files = (0..100).map(|index| (format!("{index}"), store_file(&repository, &side.to_string())));
+        (0..20).fold(store_directory(&repository, files), |entry, _| {
+            store_directory(&repository, [("x".repeat(4000), entry)])
+        })
+    });
+    let Err(MergeError::Conflict(paths)) = land_change(&repository, tip, source, Squash) else {
+        panic!("expected a conflict")
+    };
+    assert!((1..=32 << 10).contains(&paths.concat().len()));
+}
+
+#[test]
+fn bounds_the_cost_of_repeated_subtrees() {
+    let repository = Repository::new(SHA1);
+    let [tip, source] = store_sides(&repository, |side| {
+        let file = store_file(&repository, &side.min(1).to_string());
+        let directory = (0..40)
+            .fold(file, |entry, _| store_directory(&repository, ["a", "b"].map(|name| (name.into(), entry))));
+        store_directory(&repository, [("directory".into(), directory), (format!("file-{side}"), file)])
+    });
+    assert_limit(apply_sources(&repository, 32 << 20, tip, &[source]), "max_landing_cost");
+}
+
+#[test]
+fn charges_wildcard_attributes_before_their_match() {
+    let repository = Repository::new(SHA1);
+    let attributes = store_file(&repository, &format!("*{}b* text\n", "a".repeat(2000)).repeat(125));
+    let [tip, source] = store_sides(&repository, |side| {
+        let file = store_file(&repository, ["1\n2\n3\n", "x\n2\n3\n", "1\n2\nx\n"][side]);
+        let directory =
+            (0..5).fold(file, |entry, _| store_directory(&repository, [("a".repeat(4000), entry)]));
+        store_directory(&repository, [(".gitattributes".into(), attributes), ("directory".into(), directory)])
+    });
+    assert_limit(land_change(&repository, tip, source, Squash), "max_landing_cost");
+}
+
+#[test]
+fn bounds_the_number_of_bases() {
+    let repository = Repository::new(SHA1);
+    let tree = store_directory(&repository, []);
+    let base = store_commit(&repository, tree, &[], "Base");
+    let parents = Vec::from_iter(
+        (0..=10_000).map(|index| store_commit(&repository, tree, &[base], &index.to_string())),
+    );
+    let [tip, source] = ["Tip", "Source"].map(|message| store_commit(&repository, tree, &parents, message));
+    assert_limit(land_change(&repository, tip, source, Squash), "max_landed_base_count");
+}
