@@ -24,6 +24,7 @@ use self::segments::{Encoding, Segment, join_segments};
 use crate::call::Call;
 use crate::error::Result;
 use crate::response::{Response, build_ok_response, build_response};
+use crate::smart_http::landing::LAND_PREFIX;
 
 /// What the server keeps for a loaded repository.
 #[derive(Default)]
@@ -39,8 +40,10 @@ const MAX_UNCHARGED_SIZE: usize = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LineFormat {
-    /// `OID NAME`, for a push advertisement and for `ls-refs` without `peel`.
+    /// `OID NAME`, for `ls-refs` without `peel`.
     Plain,
+    /// `OID NAME` with the name of [`get_push_name`].
+    Push,
     /// An annotated tag has a second line, `OID NAME^{}`.
     PeeledV0,
     /// An annotated tag has the attribute `peeled:OID`.
@@ -53,6 +56,7 @@ impl LineFormat {
     pub fn encode_ref(self, output: &mut Vec<u8>, name: &str, target: &RefTarget) {
         match self {
             Self::Plain => receive_pack::encode_ref_line(output, name, &target.oid),
+            Self::Push => receive_pack::encode_ref_line(output, get_push_name(name), &target.oid),
             Self::PeeledV0 => upload_pack::encode_v0_ref(output, name, target),
             Self::PeeledV2 => upload_pack::encode_peeled_ref(output, name, target),
             Self::Json => {
@@ -61,6 +65,11 @@ impl LineFormat {
             }
         }
     }
+}
+
+/// Hides a name under `refs/land/`, because Git sends no landing whose source is or does not descend from its value.
+pub(crate) fn get_push_name(name: &str) -> &str {
+    if name.as_bytes().starts_with(LAND_PREFIX) { ".have" } else { name }
 }
 
 /// Appends `{"name":NAME,"oid":OID}`, with `"peeled_oid"` for an annotated tag.
@@ -127,7 +136,7 @@ impl<'a> ListingWriter<'a> {
     /// Like [`Self::new`], for the advertisement of a push. The limit on the memory of reads does not apply to it.
     pub fn new_for_push(call: &'a Call<'a>, repository: &'a Repository, snapshot: &'a RefSnapshot) -> Self {
         let reservation = call.server.budgets.request_memory.create_reservation(ShortagePolicy::Fail);
-        Self { reservation, ..Self::new(call, repository, snapshot, LineFormat::Plain) }
+        Self { reservation, ..Self::new(call, repository, snapshot, LineFormat::Push) }
     }
 
     fn get_encoding(&self) -> Encoding {

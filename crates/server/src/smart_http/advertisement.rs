@@ -11,7 +11,7 @@ use super::FetchRefs;
 use super::haves::{append_history_lines, copy_missing_tips, has_base_commit, list_received_commits};
 use crate::call::Call;
 use crate::error::Result;
-use crate::listing::{LineFormat, ListingWriter};
+use crate::listing::{LineFormat, ListingWriter, get_push_name};
 use crate::response::{Response, build_ok_response};
 use crate::token::{RefPattern, WriteScope};
 
@@ -75,8 +75,8 @@ pub(crate) async fn advertise_push(call: &Call<'_>, repository: &Repository) -> 
     let mut encode_ref = |output: &mut Vec<u8>, name: &str, target: &RefTarget| {
         has_writable_ref |= write_scope.has_match(name);
         match std::mem::replace(&mut has_refs, true) {
-            true => LineFormat::Plain.encode_ref(output, name, target),
-            false => encode_advertisement_start(output, format, Some((name, &target.oid))),
+            true => LineFormat::Push.encode_ref(output, name, target),
+            false => encode_advertisement_start(output, format, Some((get_push_name(name), &target.oid))),
         }
     };
     for pattern in listed_scope.get_patterns() {
