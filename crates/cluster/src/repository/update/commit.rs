@@ -12,6 +12,7 @@ use super::large_updates::UpdatePermit;
 use super::replicate::StoredPack;
 use crate::replica_host::intents::Intent;
 use crate::repository::confirmed::{GuardedRequest, GuardedSnapshot};
+use crate::repository::landing_receipts::is_landing_register;
 use crate::{ConfirmedRepository, Error, Repository, Result};
 
 /// Bounds the transactions of one update whose refs change their versions but keep the expected values.
@@ -113,6 +114,11 @@ impl Update<'_> {
         // Concurrent updates can take the exported repository above the threshold, but not above `max_refs_size`.
         request.update.max_import_size =
             self.writer.is_import.then_some(context.config.limits.max_refs_size as usize);
+        // Only the limit of all registers applies to a landing, and not that of the receipts.
+        request.update.ignores_size_limit =
+            self.commands.iter().any(|(_, command)| is_landing_register(&command.name))
+                && self.repository.handle.get_registers_size() + self.compute_max_growth()
+                    <= context.config.limits.max_refs_size as usize;
         let proposer = context.ballot_clock.get_proposer();
         let id = TransactionId { proposer, counter: context.allocate_sequence().counter };
         let build_transaction =

@@ -7,6 +7,7 @@ use refquorum_types::RefName;
 
 use super::large_updates::MAX_SMALL_SIZE;
 use super::{RefError, Update, Writer};
+use crate::repository::landing_receipts::is_landing_register;
 use crate::repository::receipts::build_register_prefix;
 use crate::{ConfirmedRepository, Error, Result};
 
@@ -191,8 +192,10 @@ impl Update<'_> {
             self.fail_growing_commands(get_growth, RefError::TooManyRefs { max_size });
         }
         let (receipts, max_size) = ([build_register_prefix("").into()], limits.max_receipts_size);
-        let get_growth =
-            |command: &Command| get_growth(command).min(compute_growth_under(&receipts, command));
+        let get_growth = |command: &Command| match is_landing_register(&command.name) {
+            true => 0,
+            false => get_growth(command).min(compute_growth_under(&receipts, command)),
+        };
         self.check_live_size(repository, &receipts, max_size, get_growth, RefError::TooManyRefs { max_size })
             .await
             .map(drop)
