@@ -90,6 +90,7 @@ fn lands_pushes_by_each_method_and_rejects_only_a_conflict() {
         ("HEAD:refs/land/main HEAD:refs/heads/other", "cannot update other refs"),
         ("HEAD:refs/land/main -o method=octopus", "method=\"octopus\", expected"),
         ("HEAD:refs/land/main -o message=Text", "a rebase keeps the messages"),
+        ("HEAD:refs/land/main -o dry_run=true", "unknown push option \"dry_run=true\""),
     ];
     for (arguments, expected) in failures {
         let (is_success, output) =
@@ -134,9 +135,51 @@ fn stores_the_ref_for_a_token_that_may_write_it_unless_the_push_has_a_method() {
             &commit_change(&local, &format!("other-{index}"), "text"),
             &[],
         );
-        local.run_git(&["push", &url, ":refs/land/main"]);
-        remote.assert_refs(&[(MAIN, &land_commit(&local, &url, &oid, &["-o", "method=rebase"]))]);
+        // The stored ref hides neither its own value nor a commit that does not descend from it.
+        land_commit(&local, &url, &oid, &["-o", "method=rebase"]);
+        let last_oid = commit_change(&local, &format!("last-{index}"), "text");
+        let tip = land_commit(&local, &url, &last_oid, &["-o", "method=rebase"]);
+        remote.update_refs(EAST_1, &[("refs/land/main", Some(&oid), None)]).expect_status(200);
+        remote.assert_refs(&[(MAIN, &tip)]);
     }
+}
+
+#[test]
+fn names_the_commits_that_a_rebase_skips() {
+    let cluster = TestCluster::get_shared();
+    let (remote, agent, local) = create_remotes(&cluster);
+    land_request(&agent, EAST_1, &store_change(&remote, &local, "other", "text"));
+    let first = commit_change(&local, "file", "first");
+    land_commit(&local, &agent.get_url(EAST_1), &first, &[]);
+    // A repetition names none, so this change is new after each unknown outcome.
+    let mut attempt_count = 0;
+    wait_until("a push names the skipped commit", || {
+        attempt_count += 1;
+        local.commit_file("file", format!("attempt {attempt_count}"));
+        let (is_success, output) = push_change(&local, &agent.get_url(EAST_1), &["HEAD:refs/land/main"]);
+        assert!(is_success, "{output}");
+        output.contains(&format!("Skipped {first}"))
+    });
+    let source = local.commit_file("next", "text");
+    local.run_git(&["push", &remote.get_url(EAST_1), "HEAD:refs/heads/task"]);
+    let request = json!({"target": MAIN, "source_oid": source, "dry_run": true});
+    assert_eq!(post_merge(&agent, FAR_1, &request).expect_json(200)["skipped_oids"][0], first);
+}
+
+#[test]
+fn treats_an_unkeyed_request_with_other_parameters_as_new() {
+    let cluster = TestCluster::get_shared();
+    let (remote, agent, local) = create_remotes(&cluster);
+    let (request, base) = (store_change(&remote, &local, "file", "text"), local.resolve_revision("main"));
+    let oid = land_request(&agent, EAST_1, &request);
+    let stale_request = add_fields(&request, json!({"old_oid": "1".repeat(40)}));
+    assert_eq!(post_merge(&agent, FAR_1, &stale_request).expect_error(409), "stale_ref");
+    remote.update_refs(EAST_1, &[(MAIN, Some(&oid), Some(&base))]).expect_status(200);
+    let request = add_fields(&request, json!({"message": "Again"}));
+    let new_oid = land_request(&agent, WEST_1, &request);
+    assert_ne!(new_oid, oid);
+    assert_eq!(post_merge(&agent, FAR_1, &request).expect_json(200)["oid"], new_oid);
+    assert_eq!(remote.read_ref(WEST_1, MAIN).unwrap(), new_oid);
 }
 
 #[test]
@@ -174,7 +217,7 @@ fn answers_each_field_of_a_merge_request() {
 }
 
 #[test]
-fn answers_a_repetition_after_a_revert_and_the_collection_of_its_source() {
+fn answers_a_repetition_after_a_reset_and_the_collection_of_its_source() {
     let cluster = TestCluster::get_shared();
     let (remote, agent, local) = create_remotes(&cluster);
     let [request, other_request] = ["file", "other"].map(|path| store_change(&remote, &local, path, "text"));
@@ -188,10 +231,15 @@ fn answers_a_repetition_after_a_revert_and_the_collection_of_its_source() {
         oid
     });
     assert_ne!(oids[0], oids[1]);
+    let kept_request = add_fields(&request, json!({"message": "Kept"}));
+    let kept_oid = land_request(&agent, EAST_1, &kept_request);
     let (tip, source) =
         (land_request(&agent, EAST_1, &other_request), request["source_oid"].as_str().unwrap());
     let check_repetitions = || {
-        for (request, oid) in requests.iter().zip(&oids) {
+        let response = post_merge(&agent, FAR_1, &requests[0]);
+        assert_contains(&response.text, &format!("has landed as {}", oids[0]));
+        assert_eq!(response.expect_error(422), "invalid_request");
+        for (request, oid) in [(&requests[1], &oids[1]), (&kept_request, &kept_oid)] {
             assert_eq!(post_merge(&agent, FAR_1, request).expect_json(200)["oid"], *oid);
         }
         assert_eq!(remote.read_ref(WEST_1, MAIN).unwrap(), tip);

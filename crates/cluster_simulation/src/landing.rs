@@ -48,9 +48,9 @@ pub async fn land_change(
     };
     let writer = Writer::new(Credential::for_node(), None);
     Ok(match cluster.landings.land_change(repository, writer, request, pack).await? {
-        LandingResult::Landed { new_oid: oid, .. } | LandingResult::Unchanged(oid) => {
-            Response::Landed(oid.to_string())
-        }
+        LandingResult::Landed { new_oid: oid, .. }
+        | LandingResult::Skipped { new_oid: oid, .. }
+        | LandingResult::Unchanged(oid) => Response::Landed(oid.to_string()),
         LandingResult::Conflict(_) => Response::Rejected(Rejection::MergeConflict, String::new()),
         result => Response::Rejected(Rejection::Other, format!("{result:?}")),
     })

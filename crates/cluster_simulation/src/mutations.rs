@@ -118,7 +118,7 @@ pub const MUTATIONS: &[Mutation] = &[
         expectation: UnsafeFromSeed(FIRST_LANDING_SEED),
         substitutions: &[[
             "cluster/repository/landing_receipts",
-            "self.find_archived_receipts(digests.clone()).await?",
+            "self.find_archived_receipts(digests).await?",
             "self.find_archived_receipts(Vec::new()).await?",
         ]],
     },

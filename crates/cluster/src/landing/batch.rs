@@ -1,18 +1,20 @@
 //! Applies queued changes to the current tip of their branch, and commits them with one transaction.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use refquorum_git::merge::{AncestorCache, BatchBuilder, MergeError};
-use refquorum_git::{PackData, Reservation, ShortagePolicy};
-use refquorum_types::ObjectId;
+use refquorum_git::merge::{AncestorCache, AppliedChange, BatchBuilder, MergeError};
+use refquorum_git::{Error as GitError, PackData, Reservation, ShortagePolicy};
+use refquorum_types::{ClusterVersion, ObjectId};
 
 use super::outcome::{Failure, LandingResult, Outcome, convert_error, convert_rejection, is_rejection};
 use super::queue::QueuedChange;
 use crate::environment::BlockingPool;
 use crate::repository::landing_receipts::BranchState;
-use crate::tables::registers::receipts::ReceiptKind;
 use crate::{NodeContext, Receipt, RefError, RefUpdate, Repository, Result, Writer};
+
+/// Bounds the work that `max_landing_cost` does not measure, such as walks of the history and reads from the disk.
+const BUILD_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// What a replica keeps of a branch between its batches.
 pub(super) struct BranchCache {
@@ -89,13 +91,15 @@ async fn try_batch(
             Err(error) => change.send_outcome(convert_error(error)),
         }
     }
-    let digests = changes.iter().map(|change| change.digest).collect();
+    let digests = changes.iter().flat_map(|change| change.identity.list_digests()).collect();
     let search = repository.find_landing_receipts(&branch, digests);
     let Some(tip) = branch.tip else {
-        let build_outcome = |receipt: Option<Receipt>| {
-            Ok(receipt.map_or(LandingResult::MissingTarget, |receipt| LandingResult::Unchanged(receipt.oid)))
+        let receipts = search.await?;
+        let build_outcome = |change: &QueuedChange| match change.identity.find_receipt(&receipts) {
+            Some(receipt) if !receipt.needs_ancestry_check() => receipt.build_outcome(true),
+            _ => Ok(LandingResult::MissingTarget),
         };
-        return Ok(Ok(search.await?.into_iter().map(build_outcome).collect()));
+        return Ok(Ok(changes.iter().map(build_outcome).collect()));
     };
     let tip_pin = repository.pin_objects(vec![tip]).await?;
     if !tip_pin.is_complete() {
@@ -103,11 +107,10 @@ async fn try_batch(
         return Ok(Ok(Vec::new()));
     }
     // Few requests are repetitions, so the first build does not wait for the search.
-    let no_receipts = vec![None; changes.len()];
     let (earlier_receipts, mut batch) =
-        tokio::join!(biased; search, run_build(&repository, cache, tip, changes, no_receipts));
+        tokio::join!(biased; search, run_build(&repository, cache, tip, changes, Vec::new()));
     let earlier_receipts = earlier_receipts?;
-    if earlier_receipts.iter().any(Option::is_some) {
+    if !earlier_receipts.is_empty() {
         drop(batch);
         batch = run_build(&repository, cache, tip, changes, earlier_receipts).await;
     }
@@ -120,90 +123,117 @@ async fn run_build(
     cache: &mut BranchCache,
     tip: ObjectId,
     changes: &mut Vec<QueuedChange>,
-    earlier_receipts: Vec<Option<Receipt>>,
+    earlier_receipts: Vec<Receipt>,
 ) -> Result<Batch> {
     let context = &repository.repositories.context;
     let (mut ancestors, task_changes) = (std::mem::take(&mut cache.ancestors), std::mem::take(changes));
-    let reservation = context.memory_budget.create_reservation(ShortagePolicy::WaitOrFail);
+    let mut reservation = context.memory_budget.create_reservation(ShortagePolicy::WaitOrFail);
+    let guard = reservation.create_cancellation_guard();
     reservation
         .hold_while_small(repository.handle.admission.validation_threads.clone().acquire_owned().await);
     let task_repository = repository.clone();
     let task = move || {
-        let result = build_batch(
-            &task_repository,
-            &reservation,
-            &mut ancestors,
-            tip,
-            &task_changes,
-            &earlier_receipts,
-        );
+        let result =
+            build_batch(&task_repository, &reservation, &mut ancestors, tip, &task_changes, earlier_receipts);
         (result, ancestors, task_changes)
     };
-    let (result, ancestors, task_changes) = context.run_in_pool(BlockingPool::NormalPriority, task).await;
+    let mut build = context.run_in_pool(BlockingPool::NormalPriority, task);
+    let (result, ancestors, task_changes) = match tokio::time::timeout(BUILD_TIMEOUT, &mut build).await {
+        Ok(output) => output,
+        Err(_) => {
+            drop(guard);
+            build.await
+        }
+    };
     *changes = task_changes;
     cache.store_ancestors(context, ancestors);
     result
 }
 
-/// Applies the first of `changes`, except for those that have one of `earlier_receipts`. Blocks.
+/// Applies the first of `changes`, except for those that have one of `receipts`. Blocks.
 fn build_batch(
     repository: &Repository,
     reservation: &Reservation,
     ancestors: &mut AncestorCache,
     tip: ObjectId,
     changes: &[QueuedChange],
-    earlier_receipts: &[Option<Receipt>],
+    mut receipts: Vec<Receipt>,
 ) -> Result<Batch> {
     let context = &repository.repositories.context;
     let time = context.estimate_cluster_time();
     let unix_seconds = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
     let reader = repository.get_reader().with_reservation(reservation);
     let mut builder = BatchBuilder::new(reader, ancestors, tip, unix_seconds)?;
-    let (mut outcomes, mut receipts) = (Vec::new(), Vec::<Receipt>::new());
-    for (change, earlier_receipt) in changes.iter().zip(earlier_receipts) {
-        let (request, digest, old_oid) = (&change.request, change.digest, builder.get_tip());
-        if let Some(receipt) =
-            earlier_receipt.iter().chain(&receipts).find(|receipt| receipt.digest == digest)
-        {
-            outcomes.push(Ok(LandingResult::Unchanged(receipt.oid)));
-            continue;
-        } else if request.old_oid.is_some_and(|expected| expected != old_oid) {
-            outcomes.push(Ok(LandingResult::Stale { expected: request.old_oid, actual: Some(old_oid) }));
-            continue;
-        }
-        outcomes.push(match builder.add_change(&request.change, &change.source.unreplicated_oids) {
-            Ok(oid) if request.change.is_dry_run => Ok(LandingResult::Unchanged(oid)),
-            Ok(oid) => {
-                let kind = if request.key_digest.is_some() {
-                    ReceiptKind::KeyedLanding
-                } else {
-                    ReceiptKind::Landing
-                };
-                receipts.push(Receipt {
-                    digest,
-                    oid,
-                    tree: oid.kind().null(),
-                    time,
-                    max_parent_time: None,
-                    kind,
-                });
-                Ok(match oid == old_oid {
-                    true => LandingResult::Unchanged(oid),
-                    false => LandingResult::Landed { old_oid, new_oid: oid },
-                })
-            }
+    let (mut outcomes, earlier_receipt_count) = (Vec::new(), receipts.len());
+    for change in changes {
+        let outcome = match apply_change(context, &mut builder, change, &mut receipts) {
+            Ok(outcome) => outcome,
             Err(MergeError::Conflict(paths)) => Ok(LandingResult::Conflict(paths)),
+            Err(error @ MergeError::IncompleteIndex) => Err(Failure::Overloaded(error.to_string())),
+            Err(MergeError::Other(error)) if is_reservation_error(&error) => {
+                // The earlier changes have used part of the memory and the time, so a later one starts the next batch.
+                if outcomes.is_empty() {
+                    outcomes.push(match reader.check_cancellation() {
+                        Ok(()) => convert_error(error.into()),
+                        Err(_) => Err(Failure::Overloaded(format!(
+                            "the change was not applied within {BUILD_TIMEOUT:?}"
+                        ))),
+                    });
+                }
+                break;
+            }
             Err(MergeError::Other(error)) => convert_error(error.into()),
-        });
+        };
+        outcomes.push(outcome);
         if builder.is_full() {
             break;
         }
     }
+    receipts.drain(..earlier_receipt_count);
     let (new_tip, pack) = (builder.get_tip(), builder.build_pack()?);
     // The validation of the pack may wait for memory, so it must not find that of the build still reserved.
     let pack_reservation = context.memory_budget.create_reservation(ShortagePolicy::Exceed);
     pack_reservation.charge_bytes(pack.len())?;
     Ok(Batch { outcomes, receipts, new_tip, pack: pack_reservation.attach_bytes(pack) })
+}
+
+/// A cancellation is an I/O error.
+fn is_reservation_error(error: &GitError) -> bool {
+    matches!(
+        error,
+        GitError::LimitExceeded { name: "memory_budget", .. }
+            | GitError::MemoryShortage { .. }
+            | GitError::Io(_)
+    )
+}
+
+/// Adds `change` to `builder` and its receipt to `receipts`, unless it repeats a request that has one of those.
+fn apply_change(
+    context: &NodeContext,
+    builder: &mut BatchBuilder<'_>,
+    QueuedChange { request, identity, source, .. }: &QueuedChange,
+    receipts: &mut Vec<Receipt>,
+) -> Result<Outcome, MergeError> {
+    let tip = builder.get_tip();
+    if let Some(receipt) = identity.find_receipt(receipts) {
+        return Ok(
+            receipt.build_outcome(!receipt.needs_ancestry_check() || builder.reaches_commit(&receipt.oid)?)
+        );
+    } else if request.old_oid.is_some_and(|expected| expected != tip) {
+        return Ok(Ok(LandingResult::Stale { expected: request.old_oid, actual: Some(tip) }));
+    }
+    let AppliedChange { oid: new_oid, skipped_oids } =
+        builder.add_change(&request.change, &source.unreplicated_oids)?;
+    if !request.change.is_dry_run {
+        receipts.push(identity.build_receipt(context, new_oid, receipts));
+    }
+    Ok(Ok(match (builder.get_tip() != tip).then_some(tip) {
+        old_oid if !skipped_oids.is_empty() && context.has_version(ClusterVersion::V8) => {
+            LandingResult::Skipped { old_oid, new_oid, skipped_oids }
+        }
+        Some(old_oid) => LandingResult::Landed { old_oid, new_oid },
+        None => LandingResult::Unchanged(new_oid),
+    }))
 }
 
 async fn commit_batch(
@@ -216,7 +246,7 @@ async fn commit_batch(
         return Ok(Ok(outcomes));
     }
     let context = &repository.repositories.context;
-    let has_receipt = |change: &&QueuedChange| receipts.iter().any(|receipt| receipt.digest == change.digest);
+    let has_receipt = |change: &&QueuedChange| change.identity.find_receipt(&receipts).is_some();
     let writers: Vec<_> =
         changes[..outcomes.len()].iter().filter(has_receipt).map(|change| &change.writer).collect();
     let update =
@@ -233,8 +263,15 @@ async fn commit_batch(
     {
         return Ok(Err(error));
     }
-    let landed_count =
-        outcomes.iter().filter(|outcome| matches!(outcome, Ok(LandingResult::Landed { .. }))).count();
+    let landed_count = outcomes
+        .iter()
+        .filter(|outcome| {
+            matches!(
+                outcome,
+                Ok(LandingResult::Landed { .. } | LandingResult::Skipped { old_oid: Some(_), .. })
+            )
+        })
+        .count();
     context.counters.landed_changes.inc_by(landed_count as u64);
     context.counters.landed_batches.inc();
     Ok(Ok(outcomes))

@@ -4,6 +4,7 @@
 //! is a compare-and-swap of the branch and its receipts. See `journal/landing.md`.
 
 mod batch;
+mod identity;
 mod outcome;
 mod queue;
 #[cfg(test)]
@@ -13,18 +14,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use refquorum_git::PackData;
 use refquorum_git::merge::Change;
+use refquorum_git::{CommitGraph, PackData, ShortagePolicy};
 use refquorum_types::{
     ClusterVersion, NodeId, ObjectId, RefName, RepositoryId, RepositoryKey, RepositoryName,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::identity::RequestIdentity;
 pub use self::outcome::LandingResult;
 use self::outcome::{Failure, Outcome, convert_error, convert_rejection, is_rejection};
 use self::queue::Queues;
 use crate::encoding::encode_value;
+use crate::environment::BlockingPool;
 use crate::repository::{RemoteWriter, StagedCommit};
 use crate::rpc::{Router, Rpc, RpcResult, Service};
 use crate::{
@@ -39,18 +42,8 @@ pub struct LandingRequest {
     pub change: Change,
     /// The tip on which alone the change may land.
     pub old_oid: Option<ObjectId>,
-    /// Identifies a request with an idempotency key. Without one, the target and the source do.
+    /// Identifies a request with an idempotency key. Without one, all other fields do, except for `is_dry_run`.
     pub key_digest: Option<RequestDigest>,
-}
-
-impl LandingRequest {
-    fn compute_digest(&self) -> RequestDigest {
-        let Self { target, change, key_digest, .. } = self;
-        // The input of every other digest starts with a brace or an HTTP method.
-        key_digest.unwrap_or_else(|| {
-            RequestDigest::from_bytes(format!("land {} {target}", change.source).as_bytes())
-        })
-    }
 }
 
 /// Passes the changes that this node receives to their landing replicas, and lands those that it is passed.
@@ -111,13 +104,34 @@ async fn stage_source(
     };
     if is_rejection(&outcome) {
         let branch = repository.read_branch_state(target).await?;
-        if let [Some(receipt)] =
-            repository.find_landing_receipts(&branch, vec![request.compute_digest()]).await?[..]
-        {
-            return Ok(Err(Ok(LandingResult::Unchanged(receipt.oid))));
+        let identity = RequestIdentity::new(repository, request)?;
+        let receipts = repository.find_landing_receipts(&branch, identity.list_digests()).await?;
+        if let Some(receipt) = identity.find_receipt(&receipts) {
+            let is_valid = !receipt.needs_ancestry_check()
+                || reaches_commit(repository, branch.tip, receipt.oid).await?;
+            return Ok(Err(receipt.build_outcome(is_valid)));
         }
     }
     Ok(Err(outcome))
+}
+
+/// Returns whether `tip`, which a read has returned, is or reaches the commit `oid`.
+async fn reaches_commit(repository: &Repository, tip: Option<ObjectId>, oid: ObjectId) -> Result<bool> {
+    let Some(tip) = tip else { return Ok(false) };
+    let pin = repository.pin_objects(vec![tip]).await?;
+    if !pin.is_complete() {
+        return Err(Error::Overloaded(format!(
+            "the branch has been rewritten since its value {tip} was read"
+        )));
+    }
+    let (context, task_repository) = (&repository.repositories.context, repository.clone());
+    let mut reservation = context.memory_budget.create_read_reservation(ShortagePolicy::WaitOrFail);
+    let _guard = reservation.create_cancellation_guard();
+    let task = move || {
+        let reader = task_repository.get_reader().with_reservation(&reservation);
+        Ok(reader.find_header(&oid)?.is_some() && CommitGraph::new(reader).is_ancestor(&oid, &tip)?)
+    };
+    context.run_in_pool(BlockingPool::NormalPriority, task).await
 }
 
 impl Landings {

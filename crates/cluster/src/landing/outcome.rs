@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, RefError};
 
-/// The final answer. Each variant after `Unchanged` is a rejection.
+/// The final answer. Each variant except for `Landed`, `Unchanged` and `Skipped` is a rejection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LandingResult {
     /// The request has moved the branch. Other changes of its batch may precede `old_oid` and follow `new_oid`.
@@ -28,6 +28,13 @@ pub enum LandingResult {
         actual: Option<ObjectId>,
     },
     ReadOnly,
+    /// `Landed`, or without `old_oid` `Unchanged`, for a rebase that has omitted commits which the branch had. Needs
+    /// cluster version 8.
+    Skipped {
+        old_oid: Option<ObjectId>,
+        new_oid: ObjectId,
+        skipped_oids: Vec<ObjectId>,
+    },
 }
 
 /// An [`Error`] in a form for a peer.
@@ -83,7 +90,10 @@ pub(super) fn convert_rejection(error: RefError) -> Outcome {
 /// Returns whether the cause of `outcome` is the content of a request, and not the state of the cluster or a token.
 pub(super) fn is_rejection(outcome: &Outcome) -> bool {
     match outcome {
-        Ok(result) => !matches!(result, LandingResult::Landed { .. } | LandingResult::Unchanged(_)),
+        Ok(result) => !matches!(
+            result,
+            LandingResult::Landed { .. } | LandingResult::Unchanged(_) | LandingResult::Skipped { .. }
+        ),
         Err(failure) => matches!(failure, Failure::InvalidRequest(_)),
     }
 }

@@ -13,9 +13,10 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::LandingRequest;
 use super::batch::{BranchCache, land_batch};
+use super::identity::RequestIdentity;
 use super::outcome::{Failure, Outcome, convert_error};
 use crate::repository::{RemoteWriter, StagedCommit};
-use crate::{Error, NodeContext, Repository, RequestDigest, Result};
+use crate::{Error, NodeContext, Repository, Result};
 
 /// Each replica has this share of the queue of a branch, so that the clients of one site cannot fill it.
 pub(super) const MAX_QUEUED_COUNT_PER_NODE: usize = 2048;
@@ -35,7 +36,7 @@ pub(super) struct QueuedChange {
     pub repository: Repository,
     pub writer: RemoteWriter,
     pub request: LandingRequest,
-    pub digest: RequestDigest,
+    pub identity: RequestIdentity,
     pub source: StagedCommit,
     /// Set after the rejection of a batch, so that the change that has caused it fails alone.
     pub is_isolated: bool,
@@ -178,13 +179,13 @@ impl Slot {
         self.reservation.charge_bytes(size_of_val(&source.unreplicated_oids[..]))?;
         // The fetch of a large source may have taken any time.
         self.deadline = Instant::now() + QUEUE_TIMEOUT;
-        let ((sender, receiver), queue, digest) =
-            (oneshot::channel(), self.queue.clone(), request.compute_digest());
+        let ((sender, receiver), queue, identity) =
+            (oneshot::channel(), self.queue.clone(), RequestIdentity::new(&repository, &request)?);
         let change = QueuedChange {
             repository,
             writer,
             request,
-            digest,
+            identity,
             source,
             is_isolated: false,
             sender,

@@ -3,12 +3,13 @@ use refquorum_config::TokenKeys;
 use refquorum_git::merge::LandingMethod;
 use refquorum_git::object::Signature;
 use refquorum_git::{CommitRequest, FileChange, build_commit};
+use refquorum_replication::{Command, Value};
 
 use super::queue::MAX_QUEUED_COUNT_PER_NODE;
 use super::*;
 use crate::retention::tests::set_row_ages;
 use crate::test_node::TestNode;
-use crate::{Credential, RefUpdate};
+use crate::{Credential, RefError, RefUpdate};
 
 const MAIN: &str = "refs/heads/main";
 
@@ -113,11 +114,11 @@ async fn gives_each_node_its_own_share_of_a_queue() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn keeps_a_receipt_for_ten_minutes_or_with_a_key_for_a_day() {
     let nodes = TestNode::start_cluster().await;
-    let ((replicas, base), mut digests) = (create_main(&nodes).await, Vec::new());
+    let ((replicas, base), mut identities) = (create_main(&nodes).await, Vec::new());
     for (path, key) in [("unkeyed", None), ("keyed", Some(&b"key"[..])), ("latest", None)] {
         let (oid, pack) = build_file_commit(&replicas[0], Some(base), path);
         let request = LandingRequest { key_digest: key.map(RequestDigest::from_bytes), ..build_request(oid) };
-        digests.push(request.compute_digest());
+        identities.push(RequestIdentity::new(&replicas[0], &request).unwrap());
         nodes[0]
             .cluster
             .landings
@@ -131,7 +132,42 @@ async fn keeps_a_receipt_for_ten_minutes_or_with_a_key_for_a_day() {
             replica.repositories.collector.prune_receipt_archive(replica.get_id(), false).await.unwrap();
         }
         let branch = replicas[0].read_branch_state(&RefName::from_trusted(MAIN)).await.unwrap();
-        let receipts = replicas[0].find_landing_receipts(&branch, digests.clone()).await.unwrap();
-        assert_eq!(Vec::from_iter(receipts.iter().map(Option::is_some)), expected, "minutes={minutes}");
+        let digests = identities.iter().flat_map(RequestIdentity::list_digests).collect();
+        let receipts = replicas[0].find_landing_receipts(&branch, digests).await.unwrap();
+        assert_eq!(
+            Vec::from_iter(identities.iter().map(|identity| identity.find_receipt(&receipts).is_some())),
+            expected,
+            "minutes={minutes}"
+        );
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lands_although_other_receipts_have_reached_their_limit() {
+    let nodes = TestNode::start_cluster_with(async |mut config| {
+        config.limits.max_refs_size = 8 << 20;
+        crate::Cluster::start_node(config).await.unwrap()
+    })
+    .await;
+    let (replicas, base) = create_main(&nodes).await;
+    let (repository, mut writer) = (&replicas[0], TestNode::build_writer());
+    let identity = RequestIdentity::Keyed(RequestDigest::from_bytes(b"key"));
+    let receipt = identity.build_receipt(&nodes[0].cluster.context, base, &[]);
+    let value = Value::Data(encode_value(&vec![receipt; 4000]).into());
+    for index in 0.. {
+        let name = RefName::from_trusted(&format!("refs/.receipts/refs/heads/{index}:"));
+        let commands = vec![Command { name, expected: None, new: Some(value.clone()) }];
+        let results =
+            repository.update_refs_and_registers(&writer, &[], commands, None, true, None).await.unwrap();
+        if results != [Ok(())] {
+            assert_eq!(results, [Err(RefError::TooManyRefs { max_size: 6 << 20 })]);
+            break;
+        }
+    }
+    writer.set_write_prefixes(["refs/heads/".into()].iter());
+    let (oid, pack) = build_file_commit(repository, Some(base), "file");
+    let result =
+        nodes[0].cluster.landings.land_change(repository, writer, build_request(oid), pack).await.unwrap();
+    assert!(!is_rejection(&Ok(result.clone())), "result={result:?}");
+    assert_ne!(repository.read_all_refs().await.unwrap().get_ref(MAIN).unwrap().oid, base);
 }

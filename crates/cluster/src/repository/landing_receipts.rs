@@ -11,6 +11,13 @@ use crate::encoding::encode_value;
 use crate::tables::registers::receipts::decode_receipts;
 use crate::{Receipt, Repository, RequestDigest, Result};
 
+const REGISTER_SUFFIX: &str = ":landings";
+
+/// A landing cannot do without its register, so that may use the share of `max_refs_size` that receipts leave to refs.
+pub(super) fn is_landing_register(name: &RefName) -> bool {
+    name.as_str().ends_with(REGISTER_SUFFIX)
+}
+
 /// A branch and its register of receipts, in one snapshot.
 pub(crate) struct BranchState {
     pub tip: Option<ObjectId>,
@@ -20,7 +27,8 @@ pub(crate) struct BranchState {
 
 impl Repository {
     pub(crate) async fn read_branch_state(&self, branch: &RefName) -> Result<BranchState> {
-        let register_name = RefName::from_trusted(&(build_register_prefix(branch.as_str()) + ":landings"));
+        let register_name =
+            RefName::from_trusted(&(build_register_prefix(branch.as_str()) + REGISTER_SUFFIX));
         let selectors = [branch.clone(), register_name.clone()].map(Selector::Name);
         let snapshot = self.read_for_write(selectors.into(), self.get_read_options()).await?;
         let register_value = snapshot.0.get_value(register_name.as_str()).cloned();
@@ -31,22 +39,20 @@ impl Repository {
         })
     }
 
-    /// Finds the receipt of each of `digests` that has landed up to `branch`.
+    /// Finds the receipts of those of `digests` that have landed up to `branch`.
     pub(crate) async fn find_landing_receipts(
         &self,
         branch: &BranchState,
         digests: Vec<RequestDigest>,
-    ) -> Result<Vec<Option<Receipt>>> {
+    ) -> Result<Vec<Receipt>> {
         // The register expires only after all receipts of the branch.
         if branch.register_value.is_none() {
-            return Ok(vec![None; digests.len()]);
+            return Ok(Vec::new());
         }
         let mut receipts = decode_receipts(branch.register_value.as_ref())?;
-        receipts.extend(self.find_archived_receipts(digests.clone()).await?);
-        Ok(digests
-            .iter()
-            .map(|digest| receipts.iter().find(|receipt| receipt.digest == *digest).copied())
-            .collect())
+        receipts.retain(|receipt| digests.contains(&receipt.digest));
+        receipts.extend(self.find_archived_receipts(digests).await?);
+        Ok(receipts)
     }
 
     /// Returns the commands that store the `receipts` of a batch, unless another one has followed `branch`.

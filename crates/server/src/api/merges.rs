@@ -33,7 +33,7 @@ struct MergeRequest {
     old_oid: Option<String>,
     /// Computes the result, and stores nothing.
     dry_run: Option<bool>,
-    /// 1 to 128 visible ASCII characters. Without a key, all requests with this target and source are repetitions.
+    /// 1 to 128 visible ASCII characters. Without a key, requests that differ at most in `dry_run` are repetitions.
     idempotency_key: Option<String>,
 }
 
@@ -41,6 +41,10 @@ struct MergeRequest {
 struct LandedChange {
     /// The tip of the branch directly after the change.
     oid: String,
+    /// The last 100 commits of the source that a rebase has omitted because the branch had them. Absent if there are
+    /// none, and for a repetition.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    skipped_oids: Vec<String>,
 }
 
 /// Checks the parameters that a push and the API share.
@@ -73,14 +77,17 @@ pub(crate) fn build_change(
     }
 }
 
-/// Returns the tip before the change if the request has moved it, and the tip after the change.
+/// Returns the tip before the change if the request has moved it, the tip after the change, and the skipped commits.
 pub(crate) fn convert_result(
     target: &RefName,
     result: LandingResult,
-) -> Result<(Option<ObjectId>, ObjectId)> {
+) -> Result<(Option<ObjectId>, ObjectId, Vec<ObjectId>)> {
     Err(match result {
-        LandingResult::Landed { old_oid, new_oid } => return Ok((Some(old_oid), new_oid)),
-        LandingResult::Unchanged(oid) => return Ok((None, oid)),
+        LandingResult::Landed { old_oid, new_oid } => return Ok((Some(old_oid), new_oid, Vec::new())),
+        LandingResult::Unchanged(oid) => return Ok((None, oid, Vec::new())),
+        LandingResult::Skipped { old_oid, new_oid, skipped_oids } => {
+            return Ok((old_oid, new_oid, skipped_oids));
+        }
         LandingResult::Conflict(paths) => {
             let paths: Vec<_> = paths.iter().map(|path| String::from_utf8_lossy(path).into_owned()).collect();
             let quoted_paths: Vec<_> = paths.iter().map(|path| format!("{path:?}")).collect();
@@ -138,8 +145,9 @@ pub(crate) async fn create_merge(call: &Call<'_>, repository: &Repository) -> Re
     let request = LandingRequest { target: target.clone(), change, old_oid, key_digest };
     let result =
         call.server.cluster.landings.land_change(repository, call.build_writer(), request, None).await?;
-    let (old_oid, oid) = convert_result(&target, result)?;
+    let (old_oid, oid, skipped_oids) = convert_result(&target, result)?;
     record_update(old_oid.or(Some(oid)), oid);
     let status = if old_oid.is_some() { StatusCode::CREATED } else { StatusCode::OK };
-    Ok(build_json_response(status, &LandedChange { oid: oid.to_string() }))
+    let skipped_oids = skipped_oids.iter().map(ObjectId::to_string).collect();
+    Ok(build_json_response(status, &LandedChange { oid: oid.to_string(), skipped_oids }))
 }

@@ -10,8 +10,9 @@ use super::upload::Upload;
 use crate::api::merges::{build_change, convert_result};
 use crate::call::Call;
 use crate::error::{Error, Result};
+use crate::token::redact_tokens;
 
-const LAND_PREFIX: &[u8] = b"refs/land/";
+pub(crate) const LAND_PREFIX: &[u8] = b"refs/land/";
 
 /// Returns the last value of the push option `name`.
 fn find_option<'a>(request: &'a PushRequest, name: &str) -> Result<Option<&'a str>> {
@@ -24,6 +25,17 @@ fn find_option<'a>(request: &'a PushRequest, name: &str) -> Result<Option<&'a st
         .find_map(find_value)
         .map(|value| str::from_utf8(value).map_err(build_error))
         .transpose()
+}
+
+/// An ignored option, such as `dry_run`, could have been meant to prevent the landing.
+fn check_options(request: &PushRequest) -> Result<()> {
+    let is_known = |option: &&Vec<u8>| option.starts_with(b"method=") || option.starts_with(b"message=");
+    request.push_options.iter().find(|option| !is_known(option)).map_or(Ok(()), |option| {
+        let option: String = redact_tokens(&String::from_utf8_lossy(option)).chars().take(100).collect();
+        Err(Error::from_invalid(format_args!(
+            "unknown push option {option:?} for a landing, expected method=VALUE or message=VALUE"
+        )))
+    })
 }
 
 /// A token without `land` patterns that may write the name itself does so, unless the push has the option `method`.
@@ -69,11 +81,12 @@ pub(super) async fn land_push(
     let source = command
         .new_oid
         .ok_or_else(|| Error::from_invalid("a landing creates no ref that could be deleted"))?;
+    check_options(request)?;
     let message = find_option(request, "message")?.map(str::to_owned);
     let change = build_change(source, find_option(request, "method")?, message)?;
     let landing = LandingRequest { target: target.clone(), change, old_oid: None, key_digest: None };
     let (landings, pack) = (&call.server.cluster.landings, Some(upload.take_pack(call.server).await?.0));
-    let (old_oid, new_oid) =
+    let (old_oid, new_oid, skipped_oids) =
         convert_result(&target, landings.land_change(repository, call.build_writer(), landing, pack).await?)?;
 
     let mut output = Vec::new();
@@ -84,6 +97,13 @@ pub(super) async fn land_push(
             Band::Progress,
             format!("Landed on {target} as {new_oid}\n{remark}").as_bytes(),
         );
+        for oid in skipped_oids {
+            encode_band(
+                &mut output,
+                Band::Progress,
+                format!("Skipped {oid}, which had landed before\n").as_bytes(),
+            );
+        }
     }
     encode_rewritten_report(
         &mut output,

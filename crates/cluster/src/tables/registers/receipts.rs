@@ -37,13 +37,13 @@ pub(crate) enum ReceiptKind {
     /// A commit or a ref transaction with an idempotency key.
     #[default]
     Update,
-    /// A landing that only its target and its source identify.
+    /// A landing without an idempotency key.
     Landing,
     KeyedLanding,
 }
 
-/// Records that a request has moved a ref to the commit `oid`. For a ref transaction, `oid` and `tree` are null, and
-/// for a landing `tree` is.
+/// Records that a request has moved a ref to the commit `oid`. For a ref transaction, `oid` and `tree` are null. For
+/// a landing, `tree` is null or a hash of its parameters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     pub digest: RequestDigest,
