@@ -43,6 +43,7 @@ Each entry records one design decision, with the options that were tried and the
 - [Isolation of a hot repository](isolation.md)
 - [The outcome of an update that later writes hide](known-outcomes.md)
 - [Landing changes on a busy branch](landing.md)
+- [Deciding which commits have landed](landed-commits.md)
 - [Rebuilding a large repository](large-rebuilds.md)
 - [Large ref transactions](large-transactions.md)
 - [Layers and background jobs](layers.md)

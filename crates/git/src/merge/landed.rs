@@ -106,8 +106,7 @@ impl BatchBuilder<'_> {
         Ok(None)
     }
 
-    /// Fails if `result`, which is `patch` on the tip, changes a file in which one of `commits` has made the edit of
-    /// `patch` before.
+    /// Fails if `result` adds the edit of `patch` to a file to which one of `commits` has added it before.
     pub(super) fn check_repeated_edits(
         &self,
         patch: Patch,
@@ -119,8 +118,8 @@ impl BatchBuilder<'_> {
             visit_common_files(
                 objects,
                 [*earlier_patch, patch, result],
-                &mut |path, [[old, new], edit, _]| {
-                    if contains_edit(objects, new, edit)? && !contains_edit(objects, old, edit)? {
+                &mut |path, [earlier, edit, result]| {
+                    if adds_edit(objects, earlier, edit)? && adds_edit(objects, result, edit)? {
                         conflicts.add_path(path);
                     }
                     Ok(())
@@ -139,6 +138,10 @@ impl BatchBuilder<'_> {
         })?;
         conflicts.check_empty()
     }
+}
+
+fn adds_edit(objects: &NewObjects<'_>, [old, new]: [Version; 2], edit: [Version; 2]) -> Result<bool> {
+    Ok(contains_edit(objects, new, edit)? && !contains_edit(objects, old, edit)?)
 }
 
 /// Returns whether the edit from `old` to `new` leaves `version` unchanged.

@@ -317,9 +317,19 @@ impl<'a> BatchBuilder<'a> {
                 return Ok(());
             }
         }
-        let (patch, tip_tree) = ([base_tree, source.tree], self.objects.find_root_tree(&self.tip)?);
-        let similar_commits = self.list_similar_commits(history, source.oid, patch)?;
-        self.check_repeated_edits(patch, [tip_tree, merged_tree], &similar_commits)
+        let mut patches = vec![[base_tree, source.tree]];
+        for commit in commits.iter().filter(|commit| !history.landed_oids.contains(&commit.oid)) {
+            if let [parent] = &commit.parents[..] {
+                patches.push([self.objects.find_root_tree(parent)?, commit.tree]);
+            }
+        }
+        patches.dedup();
+        let result = [self.objects.find_root_tree(&self.tip)?, merged_tree];
+        for patch in patches {
+            let similar_commits = self.list_similar_commits(history, source.oid, patch)?;
+            self.check_repeated_edits(patch, result, &similar_commits)?;
+        }
+        Ok(())
     }
 
     /// Returns the result of `build_tree`, and discards its objects.

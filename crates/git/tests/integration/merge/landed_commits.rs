@@ -161,3 +161,16 @@ fn keeps_the_encoding_of_the_identities_under_a_new_message() {
         assert!(land_commit(b"Ren\xe9", method, "Café").unwrap_err().to_string().contains("must be ASCII"));
     }
 }
+
+#[test]
+fn rejects_a_squash_that_repeats_an_undone_edit_beside_a_new_one() {
+    let (repository, base, tip) = create_branch();
+    let [first, tip] = [base, tip].map(|parent| commit_file(&repository, parent, "file", "A\nb\nc\n"));
+    let tip = commit_file(&repository, tip, "file", "a\nb\nc\n");
+    assert_conflict(land_change(
+        &repository,
+        tip,
+        commit_file(&repository, first, "file", "A\nb\nC\n"),
+        Squash,
+    ));
+}

@@ -161,3 +161,24 @@ fn bounds_the_number_of_bases() {
     let [tip, source] = ["Tip", "Source"].map(|message| store_commit(&repository, tree, &parents, message));
     assert_limit(land_change(&repository, tip, source, Squash), "max_landed_base_count");
 }
+
+#[test]
+fn bounds_the_cost_of_repeated_diffs() {
+    let repository = Repository::new(SHA1);
+    let commit_entries = |parents: &[ObjectId], moved_count: usize, updated_count: usize| {
+        let format_entry = |index| {
+            format!(
+                "[{index}]\nversion {index} {}\nsize {index}\nurl {index} {}\n",
+                index < updated_count,
+                index < moved_count
+            )
+        };
+        let file = store_file(&repository, &String::from_iter((0..8000).map(format_entry)));
+        store_commit(&repository, store_directory(&repository, [("file".into(), file)]), parents, "Edit")
+    };
+    let base = commit_entries(&[], 0, 0);
+    let (tip, first) = (commit_entries(&[base], 8000, 0), commit_entries(&[base], 0, 1));
+    land_change(&repository, tip, first, Rebase).unwrap();
+    let source = (2..=12).fold(first, |parent, count| commit_entries(&[parent], 0, count));
+    assert_limit(land_change(&repository, tip, source, Rebase), "max_landing_cost");
+}
