@@ -160,7 +160,10 @@ async fn lands_although_other_receipts_have_reached_their_limit() {
         let results =
             repository.update_refs_and_registers(&writer, &[], commands, None, true, None).await.unwrap();
         if results != [Ok(())] {
-            assert_eq!(results, [Err(RefError::TooManyRefs { max_size: 6 << 20 })]);
+            assert!(
+                matches!(results[..], [Err(RefError::TooManyRefs { max_size })] if max_size <= 6 << 20),
+                "results={results:?}"
+            );
             break;
         }
     }

@@ -1,6 +1,8 @@
 //! Finds the commits that a change adds to a moving branch, and those of the branch that may have applied it before,
 //! without a walk from the tip for each change.
 
+use std::collections::hash_map::Entry;
+
 use foldhash::HashMap;
 use refquorum_types::ObjectId;
 use smallvec::SmallVec;
@@ -246,17 +248,18 @@ impl<'a> Ancestors<'a> {
 
     fn load_line_hashes(&mut self, objects: &NewObjects<'_>, oid: ObjectId) -> Result<&LineHashes> {
         let CommitSet { line_hashes, memory_size, .. } = &mut self.cache.newer;
-        if !line_hashes.contains_key(&oid) {
-            let initial_cost = objects.budget.get_cost();
-            let paths = list_changed_paths(objects, &load_summary(objects, oid)?)?;
-            let hashes = paths.map_or(Ok(None), |paths| paths.compute_line_hashes(objects))?;
-            let size = 2 * BYTES_PER_OID + hashes.as_deref().map_or(0, size_of_val);
-            objects.reader.charge_bytes(size)?;
-            line_hashes.insert(oid, hashes);
-            *memory_size += size;
-            objects.budget.record_cached_work(initial_cost);
-        }
-        Ok(&line_hashes[&oid])
+        let entry = match line_hashes.entry(oid) {
+            Entry::Occupied(entry) => return Ok(entry.into_mut()),
+            Entry::Vacant(entry) => entry,
+        };
+        let initial_cost = objects.budget.get_cost();
+        let paths = list_changed_paths(objects, &load_summary(objects, oid)?)?;
+        let hashes = paths.map_or(Ok(None), |paths| paths.compute_line_hashes(objects))?;
+        let size = 2 * BYTES_PER_OID + hashes.as_deref().map_or(0, size_of_val);
+        objects.reader.charge_bytes(size)?;
+        *memory_size += size;
+        objects.budget.record_cached_work(initial_cost);
+        Ok(entry.insert(hashes))
     }
 
     /// Returns whether the stored `descendant` is or reaches `ancestor`, which need not be stored.

@@ -52,7 +52,7 @@ impl BatchBuilder<'_> {
         history
     }
 
-    /// Lists the commits of the branch that may share an edit with `patch`, except for those that the stored `commit`
+    /// Lists the commits of the branch that have made the edit of `patch` in some file, except for those that the stored `commit`
     /// reaches, and those that stand for one of its ancestors.
     pub(super) fn list_similar_commits(
         &mut self,
@@ -83,7 +83,13 @@ impl BatchBuilder<'_> {
                 continue;
             }
             let CommitSummary { tree, parents, .. } = load_summary(&self.objects, oid)?;
-            similar_commits.push((oid, [self.objects.find_root_tree(&parents[0])?, tree]));
+            let (objects, mut has_edit) = (&self.objects, false);
+            let earlier_patch = [objects.find_root_tree(&parents[0])?, tree];
+            visit_common_files(objects, [earlier_patch, patch], &mut |_, [earlier, edit]| {
+                has_edit = has_edit || adds_edit(objects, earlier, edit)?;
+                Ok(())
+            })?;
+            similar_commits.extend(has_edit.then_some((oid, earlier_patch)));
         }
         Ok(similar_commits)
     }

@@ -10,6 +10,7 @@ use refquorum_types::{ClusterVersion, ObjectId};
 use super::Update;
 use super::large_updates::UpdatePermit;
 use super::replicate::StoredPack;
+use crate::admission::growth::compute_size_threshold;
 use crate::replica_host::intents::Intent;
 use crate::repository::confirmed::{GuardedRequest, GuardedSnapshot};
 use crate::repository::landing_receipts::is_landing_register;
@@ -118,7 +119,7 @@ impl Update<'_> {
         request.update.ignores_size_limit =
             self.commands.iter().any(|(_, command)| is_landing_register(&command.name))
                 && self.repository.handle.get_registers_size() + self.compute_max_growth()
-                    <= context.config.limits.max_refs_size as usize;
+                    <= compute_size_threshold(context.config.limits.max_refs_size);
         let proposer = context.ballot_clock.get_proposer();
         let id = TransactionId { proposer, counter: context.allocate_sequence().counter };
         let build_transaction =

@@ -182,3 +182,24 @@ fn bounds_the_cost_of_repeated_diffs() {
     let source = (2..=12).fold(first, |parent, count| commit_entries(&[parent], 0, count));
     assert_limit(land_change(&repository, tip, source, Rebase), "max_landing_cost");
 }
+
+#[test]
+fn rebases_a_change_of_many_files_across_many_commits() {
+    let repository = Repository::new(SHA1);
+    let store_files = |text| {
+        store_directory(
+            &repository,
+            (0..6000).map(|index| (format!("{index}"), store_file(&repository, text))),
+        )
+    };
+    let commit_root = |parents: &[ObjectId], directory, counter: usize| {
+        let entries =
+            [("directory".into(), directory), ("file".into(), store_file(&repository, &counter.to_string()))];
+        store_commit(&repository, store_directory(&repository, entries), parents, "Edit")
+    };
+    let [old, new] = ["old", "new"].map(store_files);
+    let base = commit_root(&[], old, 0);
+    let tip = (1..=2000).fold(base, |parent, counter| commit_root(&[parent], old, counter));
+    let oid = land_change(&repository, tip, commit_root(&[base], new, 0), Rebase).unwrap();
+    assert_eq!(read_tree(&repository, &oid), read_tree(&repository, &commit_root(&[], new, 2000)));
+}
