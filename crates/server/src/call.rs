@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 
 use crate::connection::ConnectionState;
 use crate::error::{Error, Result};
+use crate::error_message::format_message;
 use crate::route::find_parameter;
 use crate::state::Server;
 use crate::token::{Claims, redact_tokens};
@@ -188,7 +189,7 @@ pub(crate) async fn parse_json_body<T: DeserializeOwned + Send + 'static>(
             return Err(Error::from_invalid("invalid JSON body: expected an object, not an array"));
         }
         serde_json::from_slice(if json.is_empty() { b"{}" } else { json }).map_err(|error| {
-            let message = redact_tokens(&format!("{INVALID_JSON_PREFIX}: {error}"));
+            let message = redact_tokens(&format_message(format_args!("{INVALID_JSON_PREFIX}: {error}")));
             if error.is_data() { Error::from_invalid(message) } else { Error::from_malformed(message) }
         })
     };
