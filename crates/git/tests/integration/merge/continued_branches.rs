@@ -64,16 +64,31 @@ impl History {
         self.commit_values(Some(parent), values)
     }
 
-    /// Applies those of `commits` that have one parent to `values`. Returns `None` for a conflict.
-    fn apply_commits(&self, mut values: Values, commits: &[ObjectId]) -> Option<Values> {
-        for commit in commits {
-            let [parent] = self.list_parents(commit)[..] else { continue };
-            let edits = self.read_values(parent).into_iter().zip(self.read_values(*commit));
-            for (value, (old, new)) in values.iter_mut().zip(edits).filter(|(_, (old, new))| old != new) {
-                *value = [old, new].contains(value).then_some(new)?;
-            }
+    /// Returns `None` for a conflict. A commit without exactly one parent has no effect.
+    fn apply_commit(&self, mut values: Values, commit: &ObjectId) -> Option<Values> {
+        let [parent] = self.list_parents(commit)[..] else { return Some(values) };
+        let edits = self.read_values(parent).into_iter().zip(self.read_values(*commit));
+        for (value, (old, new)) in values.iter_mut().zip(edits).filter(|(_, (old, new))| old != new) {
+            *value = [old, new].contains(value).then_some(new)?;
         }
         Some(values)
+    }
+
+    /// Like Git, the model skips a commit that conflicts if one of `branch_oids` is a copy of it.
+    fn apply_commits(
+        &self,
+        values: Values,
+        commits: &[ObjectId],
+        branch_oids: &[ObjectId],
+    ) -> Option<Values> {
+        commits.iter().try_fold(values, |values, commit| {
+            let is_copy = |oid: &ObjectId| {
+                let [parent] = self.list_parents(oid)[..] else { return false };
+                let [old, new] = [parent, *oid].map(|oid| self.read_values(oid));
+                old != new && self.apply_commit(old, commit) == Some(new)
+            };
+            self.apply_commit(values, commit).or_else(|| branch_oids.iter().any(is_copy).then_some(values))
+        })
     }
 }
 
@@ -105,12 +120,14 @@ fn lands_each_commit_of_continued_branches_once() {
                     );
                     let (repository, context) =
                         (&history.repository, format!("seed={seed}, step={step}, change={change:?}"));
-                    let (mut visited, mut new_oids) = (HashSet::new(), Vec::new());
-                    history.list_ancestors(tip, &mut visited, &mut Vec::new());
+                    let (mut visited, mut branch_oids, mut new_oids) =
+                        (HashSet::new(), Vec::new(), Vec::new());
+                    history.list_ancestors(tip, &mut visited, &mut branch_oids);
                     history.list_ancestors(change.source, &mut visited, &mut new_oids);
                     let has_pull = new_oids.iter().any(|oid| history.list_parents(oid).len() > 1);
                     new_oids.retain(|oid| !landed_oids.contains(oid));
-                    let model_values = history.apply_commits(history.read_values(tip), &new_oids);
+                    let model_values =
+                        history.apply_commits(history.read_values(tip), &new_oids, &branch_oids);
 
                     git.pipe_git(
                         "unpack-objects --strict",
@@ -133,7 +150,7 @@ fn lands_each_commit_of_continued_branches_once() {
                         continue;
                     };
                     if change.method == Rebase {
-                        assert_eq!(tree, model_tree.or(git_tree), "{context}");
+                        assert_eq!(tree, model_tree, "{context}");
                     } else {
                         assert_eq!(tree, git_tree, "{context}");
                         // A pull has made the agent's own choice between the values of both sides.
