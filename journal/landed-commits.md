@@ -23,6 +23,7 @@ A token that may land can forge a record for the commit of another agent. It cou
 
 ## What it cannot see
 
+- A squash names only its last 100 commits. A source that is stacked on an earlier one is compared by its patches.
 - A squash without an effect creates no commit, and thus no record.
 - A squash or a merge does not notice that its source has undone an edit which was dropped as empty. It gives Git's result, which keeps that edit.
 - A commit without a record is compared only at its own paths. If 0.7.0 has landed it across a rename and the branch has reverted it, it is applied again, as in Git.

@@ -15,9 +15,11 @@ use crate::error::check_limit;
 use crate::object::Commit;
 use crate::{BYTES_PER_OID, CommitGraph, ObjectKind, OidMap, OidSet, Result};
 
-/// The header `landed-source SOURCE TREE` records that `SOURCE` and its ancestors have landed. It is void unless `TREE`
-/// is that of its commit, because `git commit --amend` preserves it.
+/// The header `landed-source TREE COMMIT...` records that each `COMMIT` and its ancestors have landed. It is void unless
+/// `TREE` is that of its commit, because `git commit --amend` preserves it.
 pub(super) const SOURCE_HEADER: &str = "landed-source";
+/// A squash names this many of its last commits, because another source may be stacked on any of them.
+pub(super) const MAX_RECORDED_COMMIT_COUNT: usize = 100;
 const MAX_LANDED_COMMIT_COUNT: u64 = 10_000;
 /// A walk that has not reached the cached commits after this many has probably passed them.
 const MAX_SOURCE_WALK_LENGTH: usize = 256;
@@ -34,19 +36,20 @@ pub(super) struct CommitSummary {
     pub oid: ObjectId,
     pub tree: ObjectId,
     pub parents: SmallVec<[ObjectId; 2]>,
-    /// The source that a valid [`SOURCE_HEADER`] names.
-    landed_source: Option<ObjectId>,
+    /// The commits that a valid [`SOURCE_HEADER`] names.
+    landed_sources: Vec<ObjectId>,
 }
 
-fn parse_landed_source(commit: &Commit<'_>) -> Option<ObjectId> {
-    let (source, tree) = str::from_utf8(commit.find_header(SOURCE_HEADER)?).ok()?.split_once(' ')?;
-    source.parse().ok().filter(|_| tree.parse().ok() == Some(commit.tree))
+fn parse_landed_sources(commit: &Commit<'_>) -> Option<Vec<ObjectId>> {
+    let mut oids =
+        str::from_utf8(commit.find_header(SOURCE_HEADER)?).ok()?.split(' ').map(|oid| oid.parse().ok());
+    (oids.next()? == Some(commit.tree)).then(|| oids.take(MAX_RECORDED_COMMIT_COUNT).collect())?
 }
 
 pub(super) fn load_summary(objects: &NewObjects<'_>, oid: ObjectId) -> Result<CommitSummary> {
     objects.load_commit(&oid, |commit: Commit<'_>| CommitSummary {
         oid,
-        landed_source: parse_landed_source(&commit),
+        landed_sources: parse_landed_sources(&commit).unwrap_or_default(),
         tree: commit.tree,
         parents: commit.parents,
     })
@@ -55,7 +58,8 @@ pub(super) fn load_summary(objects: &NewObjects<'_>, oid: ObjectId) -> Result<Co
 /// Like [`load_summary`], for a commit that the change keeps in memory.
 fn load_charged_summary(objects: &NewObjects<'_>, oid: ObjectId) -> Result<CommitSummary> {
     let commit = load_summary(objects, oid)?;
-    objects.budget.charge_memory(BYTES_PER_COMMIT + 2 * BYTES_PER_OID * commit.parents.len())?;
+    let oid_count = 2 * commit.parents.len() + commit.landed_sources.len();
+    objects.budget.charge_memory(BYTES_PER_COMMIT + BYTES_PER_OID * oid_count)?;
     Ok(commit)
 }
 
@@ -63,6 +67,10 @@ fn load_charged_summary(objects: &NewObjects<'_>, oid: ObjectId) -> Result<Commi
 fn list_changed_paths(objects: &NewObjects<'_>, commit: &CommitSummary) -> Result<Option<ChangedPaths>> {
     let [parent] = &commit.parents[..] else { return Ok(None) };
     ChangedPaths::compare_trees(objects, [objects.find_root_tree(parent)?, commit.tree]).map(Some)
+}
+
+fn estimate_indexed_size(commit: &CommitSummary, keys: &[u64]) -> usize {
+    BYTES_PER_COMMIT + BYTES_PER_KEY * keys.len() + 2 * BYTES_PER_OID * commit.landed_sources.len()
 }
 
 #[derive(Default)]
@@ -85,10 +93,10 @@ impl CommitSet {
             keys.iter()
                 .for_each(|key| self.indexes_by_key.entry(*key).or_default().push(self.oids.len() as u32));
             self.oids.push(commit.oid);
-            if let Some(source) = commit.landed_source {
+            for &source in &commit.landed_sources {
                 self.copies_by_source.entry(source).or_default().push(commit.oid);
             }
-            self.memory_size += BYTES_PER_COMMIT + BYTES_PER_KEY * keys.len();
+            self.memory_size += estimate_indexed_size(commit, keys);
         }
     }
 }
@@ -125,7 +133,7 @@ impl AncestorCache {
             Some(keys) => keys.clone(),
             None => list_changed_paths(objects, commit)?.map_or(Vec::new(), |paths| paths.list_index_keys()),
         };
-        objects.reader.charge_bytes(BYTES_PER_COMMIT + BYTES_PER_KEY * keys.len())?;
+        objects.reader.charge_bytes(estimate_indexed_size(commit, &keys))?;
         Ok(keys)
     }
 

@@ -20,7 +20,9 @@ use refquorum_types::ObjectId;
 use serde::{Deserialize, Serialize};
 
 pub use self::ancestors::AncestorCache;
-use self::ancestors::{Ancestors, CommitSummary, SOURCE_HEADER, list_boundary, load_summary};
+use self::ancestors::{
+    Ancestors, CommitSummary, MAX_RECORDED_COMMIT_COUNT, SOURCE_HEADER, list_boundary, load_summary,
+};
 use self::budget::MAX_LANDING_COST;
 use self::landed::SourceHistory;
 use self::objects::NewObjects;
@@ -200,12 +202,15 @@ impl<'a> BatchBuilder<'a> {
             let text =
                 self.copy_text(&source, Some(message.unwrap_or(&format!("Merge commit '{source}'"))))?;
             let text = CommitText { author: text.committer.clone(), ..text };
-            commits.push(self.add_commit(tree, &[self.tip, source], text, None)?);
+            commits.push(self.add_commit(tree, &[self.tip, source], text, &[])?);
         } else if tree == self.objects.find_root_tree(&self.tip)? {
             commits.clear();
         } else {
+            let oids = commits.iter().rev().map(|commit| commit.oid);
+            let new_oids = oids.filter(|oid| *oid == source || !history.landed_oids.contains(oid));
+            let sources = Vec::from_iter(new_oids.take(MAX_RECORDED_COMMIT_COUNT));
             commits =
-                vec![self.add_commit(tree, &[self.tip], self.copy_text(&source, message)?, Some(source))?];
+                vec![self.add_commit(tree, &[self.tip], self.copy_text(&source, message)?, &sources)?];
         }
         Ok(ChangeEffect { added_commits: commits, skipped_oids: Vec::new() })
     }
@@ -224,7 +229,7 @@ impl<'a> BatchBuilder<'a> {
                 self.objects.copy_object(commit.oid, ObjectKind::Commit, None)?;
                 load_summary(&self.objects, commit.oid)?
             } else if let Some(tree) = self.rebase_tree(commit, history, tip_tree)? {
-                self.add_commit(tree, &[tip], self.copy_text(&commit.oid, None)?, Some(commit.oid))?
+                self.add_commit(tree, &[tip], self.copy_text(&commit.oid, None)?, &[commit.oid])?
             } else {
                 effect.skipped_oids.push(commit.oid);
                 continue;
@@ -400,20 +405,23 @@ impl<'a> BatchBuilder<'a> {
         })?
     }
 
-    /// `source` is the commit that the new one replaces.
+    /// `sources` are the commits that the new one replaces.
     fn add_commit(
         &mut self,
         tree: ObjectId,
         parents: &[ObjectId],
         text: CommitText,
-        source: Option<ObjectId>,
+        sources: &[ObjectId],
     ) -> Result<CommitSummary> {
         let mut data = format!("tree {tree}\n").into_bytes();
         parents.iter().try_for_each(|parent| writeln!(data, "parent {parent}"))?;
         let CommitText { author, committer, encoding, message } = text;
         data.extend([b"author ", &author[..], b"\ncommitter ", &committer, b"\n"].concat());
         data.extend(encoding.into_iter().flat_map(|name| [b"encoding ", &name[..], b"\n"].concat()));
-        source.into_iter().try_for_each(|source| writeln!(data, "{SOURCE_HEADER} {source} {tree}"))?;
+        if !sources.is_empty() {
+            let oids = String::from_iter(sources.iter().map(|oid| format!(" {oid}")));
+            writeln!(data, "{SOURCE_HEADER} {tree}{oids}")?;
+        }
         data.extend([b"\n", &message[..]].concat());
         let oid = self.objects.add_object(ObjectKind::Commit, data, None)?;
         load_summary(&self.objects, oid)

@@ -174,3 +174,16 @@ fn rejects_a_squash_that_repeats_an_undone_edit_beside_a_new_one() {
         Squash,
     ));
 }
+
+#[test]
+fn skips_a_commit_in_the_middle_of_the_squash_of_another_source() {
+    let (repository, base, tip) = create_branch();
+    let first = commit_file(&repository, base, "file", "A\nb\nc\n");
+    let tip =
+        land_change(&repository, tip, commit_file(&repository, first, "file", "a\nb\nC\n"), Squash).unwrap();
+    let tip = land_change(&repository, tip, commit_file(&repository, first, "next", "text"), Rebase).unwrap();
+    assert_eq!(
+        ["file", "next"].map(|path| read_file(&repository, tip, path).unwrap()),
+        ["a\nb\nC\n", "text"]
+    );
+}
