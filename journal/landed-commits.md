@@ -31,3 +31,8 @@ A token that may land can forge a record for the commit of another agent. It cou
 ## Cost
 
 Each commit that the branch gains is compared with its parent once, and so is each commit since an older base. The throughput was not measured again.
+
+## Random sequences
+
+In 680 further seeds of `merge::continued_branches`, `git rebase` or `git merge` agreed with the model on 12,808 landings. Of those, 12,628 landed and the rest were rejected.
+Earlier runs of these seeds found two gaps, which have tests now: a squash that repeats an undone edit beside a new one, and a source that is stacked on the middle of a squash.
