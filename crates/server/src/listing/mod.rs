@@ -24,7 +24,6 @@ use self::segments::{Encoding, Segment, join_segments};
 use crate::call::Call;
 use crate::error::Result;
 use crate::response::{Response, build_ok_response, build_response};
-use crate::smart_http::landing::LAND_PREFIX;
 
 /// What the server keeps for a loaded repository.
 #[derive(Default)]
@@ -33,6 +32,8 @@ pub(crate) struct RepositoryCache {
     pub haves: HaveCache,
 }
 
+/// A push to `refs/land/BRANCH` lands on that branch.
+pub(crate) const LAND_PREFIX: &[u8] = b"refs/land/";
 /// A prefix with more refs is served from the cache.
 const MAX_UNCACHED_REF_COUNT: usize = 256;
 /// The uncached lines are charged to the memory budget in steps of this size.

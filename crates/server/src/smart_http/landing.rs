@@ -10,9 +10,8 @@ use super::upload::Upload;
 use crate::api::merges::{build_change, convert_result};
 use crate::call::Call;
 use crate::error::{Error, Result};
+use crate::listing::LAND_PREFIX;
 use crate::token::redact_tokens;
-
-pub(crate) const LAND_PREFIX: &[u8] = b"refs/land/";
 
 /// Returns the last value of the push option `name`.
 fn find_option<'a>(request: &'a PushRequest, name: &str) -> Result<Option<&'a str>> {

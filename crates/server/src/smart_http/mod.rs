@@ -4,7 +4,7 @@ pub(crate) mod advertisement;
 pub(crate) mod fetch;
 mod haves;
 mod keepalive;
-pub(crate) mod landing;
+mod landing;
 pub(crate) mod push;
 pub(crate) mod push_connection;
 mod unchanged_refs;
