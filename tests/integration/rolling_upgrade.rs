@@ -205,7 +205,11 @@ fn needs_every_replica(operation: &Operation, stopped_names: &[&str]) -> bool {
         let names = Vec::from_iter(NODES.into_iter().filter(|name| text.contains(name)));
         !names.is_empty() && names.iter().all(|name| stopped_names.contains(name))
     };
-    match (&operation.request, &operation.response) {
+    let request = match &operation.request {
+        Request::Keyed { request, .. } => request,
+        request => request,
+    };
+    match (request, &operation.response) {
         // Only all five replicas together can reject a push for a missing object.
         (Request::UpdateRefs(transaction), Response::Refused(text)) => {
             !stopped_names.is_empty()
