@@ -22,6 +22,7 @@ use super::Collector;
 use super::bundle_files::{build_bundle_directory, list_paths};
 use super::collection::{CollectionMode, PIN_TIMEOUT};
 use crate::Result;
+use crate::cluster_view::health::HealthProblem;
 use crate::data_directory::list_quarantine_directories;
 use crate::encoding::encode_value;
 use crate::environment::BlockingPool;
@@ -29,6 +30,7 @@ use crate::replica_host::{ReadOptions, ReplicaHandle};
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::erasure_counts::read_stored_count;
 use crate::tables::events::pruning::erase_purged_events;
+use crate::tables::history::erasure_candidates::{MAX_VALUE_COUNT, select_removed_candidates};
 use crate::tables::keys::{COLLECTED_COUNT_KEY, ERASED_COUNT_KEY};
 use crate::tables::registers::horizon::{HORIZON_NAME, Horizon};
 
@@ -134,12 +136,18 @@ impl Collector {
         request: &EraseGarbage,
     ) -> (Arc<ClusterMap>, Vec<(Node, Result<u64, String>)>) {
         let map = self.context.membership.get_map().expect("a node that has resolved a name has a map");
-        let call_node = async |node: NodeId| match self.context.is_node_responsive(node) {
-            true => self.call_node(node, request.clone()).await.map_err(|error| match error {
-                RequestError::MaybeSent { reason, .. } => reason,
-                error => error.to_string(),
-            }),
-            false => Err("unreachable".into()),
+        let call_node = async |node: NodeId| {
+            tokio::select! {
+                biased;
+                problem = self.context.wait_until_unavailable(node) => Err(match problem {
+                    HealthProblem::Unreachable => "unreachable".into(),
+                    problem => format!("it {problem}"),
+                }),
+                result = self.call_node(node, request.clone()) => result.map_err(|error| match error {
+                    RequestError::MaybeSent { reason, .. } => reason,
+                    error => error.to_string(),
+                }),
+            }
         };
         let mut nodes = map.nodes.clone();
         nodes.sort_by(|left, right| left.name.cmp(&right.name));
@@ -230,6 +238,15 @@ impl Collector {
         self.context
             .run_in_pool(BlockingPool::NormalPriority, move || erase_purged_events(&context, &repository))
             .await?;
+        let (storage, repository) = (self.context.storage.clone(), handle.id.clone());
+        let (max_count, collected_count) = if self.is_repository_deleted(&repository) {
+            (0, u64::MAX)
+        } else {
+            (MAX_VALUE_COUNT, erasure_count)
+        };
+        let prune_candidates =
+            move || select_removed_candidates(&storage, &repository, max_count, collected_count);
+        self.context.run_in_pool(BlockingPool::NormalPriority, prune_candidates).await?;
         self.raise_count(&handle.id, COLLECTED_COUNT_KEY, erasure_count).await?;
         if self.read_count(&handle.id, ERASED_COUNT_KEY)? < erasure_count {
             self.schedule_collection(&handle.id, self.context.get_system_time());
