@@ -5,4 +5,4 @@
 - **Cause:** A node raises the cluster to the newest version that it knows, and the command accepted any version in the answer.
 - **Fix:** The command fails if that version is below its own newest one.
 - **Cost:** The command line of a release fails for a cluster whose nodes all run an earlier one, although they have raised their version.
-- **Tests:** `rolling_upgrade::upgrades_node_by_node_without_a_failed_request`, with release 0.7.0. That test now excuses the documented failure of a purge beside a stopped node also if the request has an idempotency key, which 0.6.0 lacks.
+- **Tests:** `rolling_upgrade::upgrades_node_by_node_without_a_failed_request`, with release 0.7.0.

@@ -30,6 +30,7 @@ pub(super) struct CheckedJson<T> {
 
 impl<T: Serialize + DeserializeOwned> CheckedJson<T> {
     /// A text without a checksum must have exactly the fields of `T`, because a damaged key would become a default.
+    /// So `T` must not serialize the default of a field that is newer than release 0.7.0.
     pub fn parse_text(text: &str) -> Result<Self> {
         let value = serde_json::from_str(text)?;
         let fields = text.rsplit_once(CHECKSUM_FIELD_PREFIX).map(|(fields, _)| fields);
