@@ -121,7 +121,9 @@ impl Resolver<'_> {
             return run_worker();
         }
         std::thread::scope(|scope| {
-            let workers: Vec<_> = (1..thread_count).map(|_| scope.spawn(run_worker)).collect();
+            // The workers share one queue, so the others do the work of a thread that cannot be created.
+            let spawn_worker = |_| std::thread::Builder::new().spawn_scoped(scope, run_worker).ok();
+            let workers: Vec<_> = (1..thread_count).map_while(spawn_worker).collect();
             let result = run_worker();
             workers
                 .into_iter()

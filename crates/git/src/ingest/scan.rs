@@ -115,7 +115,10 @@ pub(super) fn scan_pack(
         return verify_checksum().and_then(|()| scan_entries());
     }
     std::thread::scope(|scope| {
-        let (verification, result) = (scope.spawn(verify_checksum), scan_entries());
+        let Ok(verification) = std::thread::Builder::new().spawn_scoped(scope, verify_checksum) else {
+            return verify_checksum().and_then(|()| scan_entries());
+        };
+        let result = scan_entries();
         verification.join().expect("the checksum thread panicked").and(result)
     })
 }

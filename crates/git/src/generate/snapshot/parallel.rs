@@ -39,8 +39,10 @@ pub(super) fn run_tasks(
         Ok(())
     };
     std::thread::scope(|scope| {
-        let threads: Vec<_> =
-            (1..count_threads(reader, oids)).map(|_| scope.spawn(|| run_thread(&mut || Ok(())))).collect();
+        // The others run the tasks of a thread that cannot be created.
+        let spawn_thread =
+            |_| std::thread::Builder::new().spawn_scoped(scope, || run_thread(&mut || Ok(()))).ok();
+        let threads: Vec<_> = (1..count_threads(reader, oids)).map_while(spawn_thread).collect();
         run_thread(&mut || output.keep_alive())?;
         threads.into_iter().try_for_each(|thread| thread.join().expect("loading an object does not panic"))
     })
