@@ -140,6 +140,34 @@ fn long_poll_continues_after_the_shutdown_of_its_replica() {
 }
 
 #[test]
+fn long_poll_continues_after_the_shutdown_of_an_intermediate_node() {
+    let cluster = TestCluster::start_private(&["--sites=east=2,west=2,far=4", "--set=group_count=16"]);
+    // A poll through far-2 passes far-1 if that has the seat for the new name, and another node that of the repository.
+    let is_intermediate = |remote: &Remote| {
+        let count = count_forwarded_requests(&cluster, FAR_1);
+        remote.wait_for_refs("far-2");
+        count_forwarded_requests(&cluster, FAR_1) != count
+    };
+    let mut remote = cluster.create_remote();
+    wait_until("far-1 is an intermediate node", || {
+        let old_remote = cluster.create_remote();
+        let name = format!("{}-renamed", old_remote.name);
+        old_remote.call_api(EAST_1, "POST", "/rename", &json!({"name": name})).expect_status(200);
+        remote = cluster.open_remote(&name);
+        is_intermediate(&remote)
+    });
+    let oid = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "1"));
+    let (old_count, mut expected) = (count_forwarded_requests(&cluster, FAR_1), String::new());
+    let response = poll_main(&remote, "far-2", &oid, LONG_WAIT_SECONDS, || {
+        wait_until("far-1 forwards the poll", || count_forwarded_requests(&cluster, FAR_1) != old_count);
+        send_signal(cluster.get_node(FAR_1).pid.unwrap(), "TERM");
+        cluster.wait_until_stopped(FAR_1);
+        expected = remote.create_commit(EAST_1, &build_file_commit(MAIN, Some(&oid), "2"));
+    });
+    assert_eq!(response.expect_json(200)["oid"], expected);
+}
+
+#[test]
 fn relays_a_creation_to_a_group_that_the_node_does_not_reach() {
     let cluster = TestCluster::start_private(&["--sites=east=3,west=3,far=3"]);
     // At least one side reaches a majority of group 0, and each lacks that of some other groups.

@@ -34,6 +34,7 @@ use crate::encoding::{decode_value, encode_value};
 use crate::environment::{BlockingPool, Environment, Executor, PeerNetwork, TaskHandle};
 use crate::event_log::EventLog;
 use crate::job::{JobRegistry, JobSpec, JobStep};
+use crate::peer_connections::PeerConnections;
 use crate::retention::RunningClock;
 use crate::{Error, Result, StartError};
 
@@ -84,6 +85,7 @@ pub struct NodeContext {
     pub(crate) membership: Membership,
     pub(crate) peer_connectivity: PeerConnectivity,
     pub(crate) peer_loads: PeerLoads,
+    pub(crate) peer_connections: PeerConnections,
     pub(crate) log_progress: LogProgress,
     pub(crate) diverged_names: DivergedNames,
     pub(crate) incomplete_replicas: IncompleteReplicas,
@@ -137,6 +139,7 @@ impl NodeContext {
             membership,
             peer_connectivity: PeerConnectivity::default(),
             peer_loads: PeerLoads::default(),
+            peer_connections: PeerConnections::default(),
             log_progress: LogProgress::default(),
             key_fingerprints: ArcSwap::default(),
             counters: Counters::default(),

@@ -7,7 +7,8 @@ use std::sync::{Arc, OnceLock};
 
 use http::header::RETRY_AFTER;
 use http::{HeaderName, HeaderValue, Request, Response, StatusCode, Uri};
-use refquorum_transport::body::create_full_body;
+use http_body_util::BodyExt;
+use refquorum_transport::body::{box_body, create_full_body};
 use refquorum_transport::{Body, BoxFuture, ProxiedRequest, RequestError, ShortRequest};
 use refquorum_types::{NodeId, ObjectId, RefName};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -158,6 +159,10 @@ impl Proxy {
             return Err(Error::NoQuorum(format!("the replica on node {node} has low disk space")));
         }
         let _permit = self.limit.take_permit()?;
+        let connection_use = request.extensions().get().copied().unwrap_or_default();
+        let needs_connection = request.extensions().get::<ShortRequest>().is_none();
+        let connection_permit =
+            needs_connection.then(|| self.context.reserve_peer_connection(connection_use)).transpose()?;
         let is_undeclared = request.extensions().get::<UndeclaredWrite>().is_some();
         self.context.counters.forwarded_requests.inc();
         request.extensions_mut().insert(ProxiedRequest);
@@ -169,7 +174,12 @@ impl Proxy {
         let reason = tokio::select! {
             biased;
             result = self.send_request(node, request) => match result {
-                Ok(response) => return Ok(Forwarded::Response(response)),
+                Ok(response) if !needs_connection => return Ok(Forwarded::Response(response)),
+                Ok(response) => {
+                    // The closure holds the permit until the body is dropped. `map_frame` would lose the size hint.
+                    let hold_permit = move |error| (error, &connection_permit).0;
+                    return Ok(Forwarded::Response(response.map(|body| box_body(body.map_err(hold_permit)))));
+                }
                 Err(error) if !error.may_have_been_sent() => return Err(Error::NoQuorum(error.to_string())),
                 Err(error) => error.to_string(),
             },

@@ -26,6 +26,7 @@ use crate::call::{
 };
 use crate::error::{Error, Result};
 use crate::idempotency::convert_refusal;
+use crate::peer_requests::reserve_peer_connection;
 use crate::proxy::OVERLOAD_HEADER;
 use crate::read_batch::ReadBatch;
 use crate::request_rates::estimate_cost;
@@ -118,6 +119,7 @@ async fn serve_route(
     }
     push_connection::check_push_permission(server, origin, route, head)?;
     admit_request(server, route, origin)?;
+    let _connection_permit = reserve_peer_connection(server, route, head, origin)?;
     let claims = server.tokens.verify_header(head.headers.get(AUTHORIZATION))?;
     annotate_request(head, |entry| entry.set_claims(&claims));
     push_connection::grant_push_permission(origin, route, &claims);

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use http::{Request, StatusCode};
-use refquorum_cluster::{Error as ClusterError, Forwarded, ProxyLimit, UndeclaredWrite};
+use refquorum_cluster::{ConnectionUse, Error as ClusterError, Forwarded, ProxyLimit, UndeclaredWrite};
 use refquorum_transport::ShortRequest;
 use refquorum_transport::body::create_full_body;
 use refquorum_types::NodeId;
 
 use crate::api::commits::describe_settled_commit;
-use crate::api::refs::{MAX_WAIT_SECONDS, build_transaction_response};
+use crate::api::refs::{MAX_WAIT_SECONDS, build_transaction_response, refuse_proxied_wait};
 use crate::call::{Call, WAITED_TIME_HEADER};
 use crate::error::Result;
 use crate::proxy::forward_call;
@@ -45,6 +45,7 @@ async fn forward_long_poll(call: &Call<'_>, nodes: &[NodeId]) -> Result<Response
             () = guard.wait_for_shutdown() => {}
         }
     }
+    refuse_proxied_wait(call)?;
     poll_replicas(call, nodes, Duration::from_secs(MAX_WAIT_SECONDS)).await
 }
 
@@ -57,6 +58,7 @@ async fn poll_replicas(call: &Call<'_>, mut nodes: &[NodeId], skipped_time: Dura
             let mut request = Request::new(create_full_body(call.body.clone()));
             let milliseconds = (call.get_waited_time() + skipped_time).as_millis() as u64;
             request.headers_mut().insert(WAITED_TIME_HEADER, milliseconds.into());
+            request.extensions_mut().insert(ConnectionUse::Wait);
             Ok(request)
         };
         let Forwarded::Response(response) = forward_call(call, nodes, false, create_request).await? else {

@@ -152,6 +152,7 @@ pub(crate) fn start_short_request(
     let mut request =
         Request::builder().method(method).uri(uri).body(create_full_body(frame.attachment)).ok()?;
     *request.headers_mut() = parse_headers(headers)?;
+    request.extensions_mut().insert(ShortRequest);
     let uri = request.uri().clone();
     let response = handler.handle_request(link.node, request);
     let (shared, link) = (shared.clone(), link.clone());

@@ -28,8 +28,8 @@ use crate::encoding::encode_value;
 use crate::repository::{RemoteWriter, StagedCommit};
 use crate::rpc::{Router, Rpc, RpcResult, Service};
 use crate::{
-    ConfirmedRepository, Error, MAX_INLINE_PACK_SIZE, NodeContext, Repositories, Repository, RequestDigest,
-    Result, Writer,
+    ConfirmedRepository, ConnectionUse, Error, MAX_INLINE_PACK_SIZE, NodeContext, Repositories, Repository,
+    RequestDigest, Result, Writer,
 };
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -90,6 +90,10 @@ impl Rpc for LandChange {
     type Response = Outcome;
 
     async fn execute(self, landings: &Arc<Landings>, caller: NodeId) -> RpcResult<Outcome> {
+        let _permit = match landings.get_context().reserve_connection_with(caller, ConnectionUse::Wait) {
+            Ok(permit) => permit,
+            Err(error) => return Ok(convert_error(error)),
+        };
         Ok(Box::pin(landings.land_locally(self, caller)).await.unwrap_or_else(convert_error))
     }
 }
@@ -173,6 +177,13 @@ impl Landings {
             (self.get_context(), self.list_landing_nodes(&message.repository, &message.request.target));
         let (mut outcome, mut unknown_reason) = (Err(Failure::Moved), None);
         for (index, &node) in nodes.iter().enumerate() {
+            let _permit = match context.reserve_connection_with(node, ConnectionUse::Wait) {
+                Ok(permit) => permit,
+                Err(error) => {
+                    outcome = convert_error(error);
+                    break;
+                }
+            };
             let has_alternative = node != context.node_id && index + 1 < nodes.len();
             outcome = tokio::select! {
                 biased;

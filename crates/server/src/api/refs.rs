@@ -77,6 +77,14 @@ pub(crate) fn is_waiting(call: &Call<'_>) -> bool {
     call.get_waited_time() < Duration::from_secs(wait_seconds.min(MAX_WAIT_SECONDS))
 }
 
+/// At a shutdown, only the called node may end a wait early. After a refusal, it continues the wait on another node.
+pub(crate) fn refuse_proxied_wait(call: &Call<'_>) -> Result<()> {
+    match call.hop_count > 0 && is_waiting(call) {
+        true => Err(Error::from_overload("the replica is shutting down")),
+        false => Ok(()),
+    }
+}
+
 async fn wait_for_ref(
     call: &Call<'_>,
     repository: &Repository,
@@ -99,10 +107,7 @@ async fn wait_for_ref(
             () = guard.wait_for_shutdown() => {}
         }
     }
-    // After a refusal, the proxying node continues the wait on another replica.
-    if call.hop_count > 0 && is_waiting(call) {
-        return Err(Error::from_overload("the replica is shutting down"));
-    }
+    refuse_proxied_wait(call)?;
     Ok(repository.wait_for_change(name, known_oid, Duration::ZERO).await?)
 }
 
