@@ -67,7 +67,5 @@ A suspected gap during an upgrade does not exist. A prepared node records no eve
 
 ## Limits
 
-- An absent node's position follows the majority at 10 minutes. If a value reaches the other replicas later than that, the absent node no longer
-  counts as its holder, and so is one of the two tolerated losses.
 - The name cache holds 524,288 repositories per node. Beyond that, an event of a cold repository repeats the scan of its group.
 - A page ends when a peer's answer about a merged or old event arrives, so a backlog is read at two far round trips per 1,000 events.

@@ -1,11 +1,14 @@
 //! The event feeds and the `events` command.
 
 use std::collections::BTreeSet;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -342,4 +345,161 @@ fn command_follows_a_feed_and_resumes_from_its_cursor_file() {
     let event = (response.status == 200).then(|| events.find(|event| event["ref"] == TOPIC));
     child.kill().and_then(|()| child.wait()).unwrap();
     assert_eq!(event.flatten().expect(&response.text)["oid"], oid);
+}
+
+#[test]
+fn delivers_the_events_of_nodes_that_have_lost_other_seats() {
+    let cluster = TestCluster::start_private(&["--set", "group_count=16"]);
+    let remotes: Vec<_> = (0..24).map(|_| cluster.create_remote()).collect();
+    // A restart empties the nodes' memory of the creations, from which a read of the feed would cache the names.
+    let mut consumer = Consumer::for_cluster(&cluster);
+    wait_until("a page is empty", || consumer.read_page(EAST_1, 1) == Some(0));
+    cluster.kill_nodes(&NODES);
+    cluster.restart_nodes(&NODES);
+    let expected: Vec<_> = remotes.iter().map(|remote| json!([remote.name, create_main(remote)])).collect();
+    for site in ["east", "west"] {
+        cluster.wait_until_ready(&cluster.add_node(site).unwrap().name, TIMEOUT).unwrap();
+    }
+    wait_until("the seats have moved", || {
+        let status = cluster.wait_until_settled(EAST_1);
+        let has_moved = |node: &Value| node["retained_group_count"] == 0 && node["seat_count"] != 0;
+        status["nodes"].as_array().unwrap().iter().filter(|node| has_moved(node)).count() == NODES.len() + 2
+    });
+    wait_until("a page is empty", || consumer.read_page(EAST_1, 0) == Some(0));
+    consumer.wait_for_rows(EAST_1, &["repository", "oid"], &expected);
+}
+
+#[test]
+fn node_that_returns_after_a_recovery_serves_no_discarded_event() {
+    let cluster = TestCluster::start_private(&["--set", "group_count=1"]);
+    let remote = cluster.create_remote();
+    let base_oid = create_main(&remote);
+    remote.wait_until_converged(EAST_1);
+    let mut consumers = [Consumer::for_cluster(&cluster), Consumer::for_remote(&remote)];
+    cluster.kill_nodes(&[WEST_2, FAR_1]);
+    let discarded_oid = remote.create_commit(EAST_1, &build_file_commit(TOPIC, None, "discarded"));
+    [EAST_1, EAST_2].iter().for_each(|node_name| cluster.pause_node(node_name).unwrap());
+    cluster.erase_nodes(&[WEST_1]);
+    start_nodes(&cluster, &[WEST_1, WEST_2, FAR_1], WEST_2);
+    post_recovery(&cluster, WEST_2, &json!({"accept_data_loss": true, "lost_nodes": [EAST_1, EAST_2]}))
+        .expect_status(200);
+    assert_eq!(remote.wait_for_refs(WEST_2), [(MAIN.into(), base_oid)].into());
+    [EAST_1, EAST_2].iter().for_each(|node_name| cluster.resume_node(node_name).unwrap());
+    cluster.wait_until_settled(WEST_2);
+    // Each majority now includes the nodes that have returned.
+    cluster.kill_nodes(&[WEST_1, FAR_1]);
+    for consumer in &mut consumers {
+        consumer.wait_for_rows(WEST_2, &["type"], &[json!(["repository_changed"])]);
+        wait_until("a page is empty", || consumer.read_page(WEST_2, 0) == Some(0));
+        assert!(consumer.events.iter().all(|event| event["oid"] != discarded_oid), "{:?}", consumer.events);
+    }
+}
+
+#[test]
+fn long_poll_of_an_idle_repository_outlasts_the_retention() {
+    let cluster = TestCluster::start_private(&["--set", "group_count=1", "--set", "event_retention=2s"]);
+    let [idle, busy] = [(); 2].map(|()| cluster.create_remote());
+    let (oid, consumer) = (create_main(&busy), Consumer::for_remote(&idle));
+    thread::scope(|scope| {
+        let (poll, mut index) = (scope.spawn(|| consumer.send_request(EAST_1, 15)), 0);
+        wait_until("the poll has ended", || {
+            index += 1;
+            busy.update_refs(WEST_1, &[(&format!("{TOPIC}{index}"), None, Some(&oid))]);
+            poll.is_finished()
+        });
+        assert_eq!(poll.join().unwrap().expect_json(200)["events"], json!([]));
+    });
+}
+
+#[test]
+fn long_polls_of_the_cluster_feed_hold_a_bounded_number_of_peer_connections() {
+    const DESCRIPTOR_LIMIT: u64 = 800;
+    const POLL_COUNT: usize = 320;
+    let cluster = TestCluster::start_private(&["--set", "group_count=1"]);
+    let (mut consumer, remote) = (Consumer::for_cluster(&cluster), cluster.create_remote());
+    wait_until("a page is empty", || consumer.read_page(EAST_1, 1) == Some(0));
+    // One of the two nodes passes its requests to the other.
+    for node_name in [EAST_1, EAST_2] {
+        let pid = cluster.get_node(node_name).pid.unwrap();
+        let limit = Rlimit { current: Some(DESCRIPTOR_LIMIT), maximum: Some(DESCRIPTOR_LIMIT) };
+        prlimit(Pid::from_raw(pid.cast_signed()), Resource::Nofile, limit).unwrap();
+    }
+    let request = format!(
+        "GET /api/v1/events?cursor={}&wait_seconds=20 HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {}\r\n\r\n",
+        consumer.cursor, consumer.token
+    );
+    let count_descriptors = || {
+        let directories =
+            [EAST_1, EAST_2].map(|name| format!("/proc/{}/fd", cluster.get_node(name).pid.unwrap()));
+        directories.map(|directory| std::fs::read_dir(directory).unwrap().count())
+    };
+    let initial_counts = count_descriptors();
+    let start_poll = |index: usize| {
+        let mut socket = cluster.connect_socket([EAST_1, EAST_2][index % 2]);
+        socket.write_all(request.as_bytes()).unwrap();
+        socket
+    };
+    let polls: Vec<_> = (0..2 * POLL_COUNT).map(start_poll).collect();
+    // These requests follow the polls through each node and its reader.
+    for node_name in [EAST_1, EAST_2] {
+        wait_until("the node serves the feed", || consumer.clone().read_page(node_name, 2).is_some());
+    }
+    for (count, initial_count) in count_descriptors().into_iter().zip(initial_counts) {
+        assert!(
+            count < initial_count + POLL_COUNT + DESCRIPTOR_LIMIT as usize / 4,
+            "count={count}, initial_count={initial_count}"
+        );
+    }
+    create_main(&remote);
+    for poll in polls {
+        assert_contains(&BufReader::new(poll).lines().next().unwrap().unwrap(), "200 OK");
+    }
+}
+
+#[test]
+fn command_stops_at_the_end_of_a_busy_feed() {
+    let (cluster, is_finished) = (TestCluster::get_shared(), AtomicBool::new(false));
+    let remote = cluster.create_remote();
+    let (consumer, oid) = (Consumer::for_remote(&remote), create_main(&remote));
+    let page = consumer.send_request(FAR_1, 0).expect_json(200);
+    assert_eq!((&page["events"][0]["oid"], &page["is_end"]), (&json!(oid), &json!(true)));
+    let mut command =
+        cluster.create_admin_command(&format!("events {} --cursor={}", remote.name, consumer.cursor));
+    let output = thread::scope(|scope| {
+        scope.spawn(|| {
+            for index in (0..20_000).take_while(|_| !is_finished.load(Ordering::Relaxed)) {
+                remote.update_refs(EAST_1, &[(&format!("{TOPIC}{index}"), None, Some(&oid))]);
+            }
+            assert!(is_finished.load(Ordering::Relaxed), "the command has outlasted 20,000 updates");
+        });
+        let output = command.output();
+        is_finished.store(true, Ordering::Relaxed);
+        output.unwrap()
+    });
+    assert!(output.status.success(), "{output:?}");
+    assert_contains(&String::from_utf8_lossy(&output.stdout), &format!("{MAIN} {oid}"));
+}
+
+#[test]
+fn follower_waits_only_in_the_requests_that_it_retries() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let mut command = create_command(&["events", "--follow", "--cursor=first", "--url", &url]);
+    let mut child = command.env("REFQUORUM_TOKEN", "token").spawn().unwrap();
+    let request_lines = [(); 2].map(|()| {
+        let (mut socket, body) =
+            (listener.accept().unwrap().0, r#"{"events":[],"next_cursor":"next","is_end":true}"#);
+        let lines = BufReader::new(&socket).lines().map(Result::unwrap);
+        let request_line = Vec::from_iter(lines.take_while(|line| !line.is_empty())).swap_remove(0);
+        write!(
+            socket,
+            "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}",
+            body.len()
+        )
+        .unwrap();
+        request_line
+    });
+    child.kill().and_then(|()| child.wait()).unwrap();
+    assert_contains(&request_lines[0], "cursor=first&wait_seconds=0 ");
+    assert_contains(&request_lines[1], "cursor=next&wait_seconds=20 ");
 }

@@ -2,9 +2,9 @@
 
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use refquorum_types::RepositoryName;
 use serde::Deserialize;
@@ -17,6 +17,8 @@ use crate::synced_file::write_and_sync;
 
 const WAIT_SECONDS: u64 = 20;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Without `--follow`, the command fails after this time with neither an event nor the end of the feed.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct EventsArguments {
@@ -43,6 +45,8 @@ pub struct EventsArguments {
 struct Page {
     events: Vec<Value>,
     next_cursor: String,
+    /// Absent in the response of a node of release 0.7.0.
+    is_end: Option<bool>,
 }
 
 fn read_cursor_file(path: &Path) -> Result<Option<String>> {
@@ -86,11 +90,11 @@ pub(crate) fn print_events(arguments: EventsArguments) -> Result<()> {
     let (client, output) = (arguments.connection.create_client()?, Output { is_json: arguments.json });
     let mut cursor =
         arguments.cursor_file.as_deref().map_or(Ok(arguments.cursor.clone()), read_cursor_file)?;
-    let wait_seconds = if arguments.follow { WAIT_SECONDS } else { 0 };
-    // A wrong URL must fail the command.
-    let mut retries_outages = false;
+    // A wrong URL must fail the command, so the first request is not retried. It therefore does not wait either.
+    let (mut retries_outages, mut last_event_at) = (false, Instant::now());
     loop {
-        let Page { events, next_cursor } =
+        let wait_seconds = if retries_outages { WAIT_SECONDS } else { 0 };
+        let Page { events, next_cursor, is_end } =
             match read_page(&client, arguments.repository.as_ref(), cursor.as_deref(), wait_seconds) {
                 Err(error) if retries_outages && is_outage(&error) => {
                     eprintln!("warning: {error:#}; retrying");
@@ -100,7 +104,7 @@ pub(crate) fn print_events(arguments: EventsArguments) -> Result<()> {
                 result => result?,
             };
         events.iter().try_for_each(|event| output.print_result(event, format_event(event)))?;
-        let is_last = events.is_empty() && !arguments.follow;
+        let is_last = is_end.unwrap_or(events.is_empty()) && !arguments.follow;
         if let Some(path) = &arguments.cursor_file {
             write_cursor_file(path, &next_cursor)
                 .with_context(|| format!("cannot write {}", path.display()))?;
@@ -110,6 +114,13 @@ pub(crate) fn print_events(arguments: EventsArguments) -> Result<()> {
         if is_last {
             return Ok(());
         }
+        if !events.is_empty() {
+            last_event_at = Instant::now();
+        }
+        ensure!(
+            arguments.follow || last_event_at.elapsed() < PROGRESS_TIMEOUT,
+            "the feed has had neither an event nor its end for {PROGRESS_TIMEOUT:?}; continue with --cursor {next_cursor}"
+        );
         (cursor, retries_outages) = (Some(next_cursor), arguments.follow);
     }
 }

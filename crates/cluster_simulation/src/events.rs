@@ -56,7 +56,7 @@ fn convert_event(event: &refquorum_cluster::Event, time: Time) -> Event {
 
 impl Simulation {
     /// Returns the number of events, or `None` after a failure.
-    async fn read_event_page(&self, consumer: &mut Consumer, timeout: Duration) -> Option<usize> {
+    pub async fn read_event_page(&self, consumer: &mut Consumer, timeout: Duration) -> Option<usize> {
         let (cursor, repository) = (consumer.cursor.clone(), consumer.feed.repository.clone());
         let read_events = async move |cluster: Arc<Cluster>| {
             let Some(name) = repository else {
@@ -77,7 +77,7 @@ impl Simulation {
         if let Err(error @ Error::CursorExpired(_)) = &result {
             consumer.feed.error = Some(error.to_string());
         }
-        let (EventPage { events, next_cursor }, time) =
+        let (EventPage { events, next_cursor, .. }, time) =
             (result.ok()?, self.recorder.borrow_mut().allocate_time());
         if consumer.cursor.replace(next_cursor).is_none() {
             consumer.feed.start = time;

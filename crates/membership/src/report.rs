@@ -18,7 +18,7 @@ pub struct Report {
     pub can_vote: bool,
     pub(crate) has_pending_restart: bool,
     /// The groups in which the sender does not vote although it has a seat, or will under a later map.
-    nonvoting_groups: GroupSet,
+    pub nonvoting_groups: GroupSet,
     partial_groups: GroupSet,
     prepared_groups: GroupSet,
     pub(crate) released_groups: GroupSet,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use refquorum_storage::Storage;
-use refquorum_types::{ClusterVersion, LogPosition};
+use refquorum_types::{ClusterVersion, Epoch, LogPosition};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -108,6 +108,8 @@ impl EventClock {
 pub(crate) struct LogBounds {
     pruned_stamp: Stamp,
     clock_stamp: Stamp,
+    #[serde(with = "refquorum_types::added_field")]
+    pruned_epoch: Epoch,
 }
 
 impl NodeContext {
@@ -120,7 +122,11 @@ impl NodeContext {
     }
 
     pub(crate) fn export_log_bounds(&self) -> LogBounds {
-        LogBounds { pruned_stamp: self.event_log.get_pruned_stamp(), clock_stamp: self.export_event_stamp() }
+        LogBounds {
+            pruned_stamp: self.event_log.get_pruned_stamp(),
+            clock_stamp: self.export_event_stamp(),
+            pruned_epoch: self.event_log.get_pruned_epoch(),
+        }
     }
 
     /// Logs the bounds of a source. The clock of an empty or restored disk is behind the positions of existing cursors.
@@ -129,6 +135,7 @@ impl NodeContext {
             self.event_log.clock.observe_stamp(bounds.clock_stamp);
             self.event_log.clock.allocate_stamps(1);
             self.event_log.raise_pruned_stamp(bounds.pruned_stamp);
+            self.event_log.raise_pruned_epoch(bounds.pruned_epoch);
         }
     }
 }

@@ -10,7 +10,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use refquorum_storage::Storage;
-use refquorum_types::RepositoryId;
+use refquorum_types::{Epoch, RepositoryId};
+use serde::Serialize;
 
 use self::clock::{EventClock, Stamp};
 use self::recent::RecentEvents;
@@ -18,6 +19,7 @@ use crate::context::read_metadata;
 use crate::encoding::encode_value;
 
 const PRUNED_STAMP_KEY: &[u8] = b"pruned_event_stamp";
+const PRUNED_EPOCH_KEY: &[u8] = b"pruned_event_epoch";
 
 pub(crate) struct EventLog {
     storage: Arc<Storage>,
@@ -25,6 +27,7 @@ pub(crate) struct EventLog {
     pub recent: RecentEvents,
     /// The lock orders the log records of the value.
     pruned_stamp: Mutex<Stamp>,
+    pruned_epoch: Mutex<Epoch>,
     purge_count: AtomicU64,
 }
 
@@ -34,6 +37,7 @@ impl EventLog {
         Ok(Self {
             recent: RecentEvents::new(clock.get_stamp()),
             pruned_stamp: Mutex::new(read_metadata(&storage, PRUNED_STAMP_KEY)?.unwrap_or_default()),
+            pruned_epoch: Mutex::new(read_metadata(&storage, PRUNED_EPOCH_KEY)?.unwrap_or_default()),
             purge_count: AtomicU64::new(0),
             clock,
             storage,
@@ -47,10 +51,24 @@ impl EventLog {
 
     /// Must precede the log records that delete or omit the events up to `stamp`.
     pub fn raise_pruned_stamp(&self, stamp: Stamp) {
-        let mut pruned_stamp = self.pruned_stamp.lock();
-        if stamp > *pruned_stamp {
-            *pruned_stamp = stamp;
-            self.storage.put_metadata(PRUNED_STAMP_KEY, Some(&encode_value(&stamp)));
+        self.raise_stored_value(&self.pruned_stamp, PRUNED_STAMP_KEY, stamp);
+    }
+
+    /// Returns the epoch of the latest recovery whose generation has one of the events of [`Self::get_pruned_stamp`], or 0.
+    pub fn get_pruned_epoch(&self) -> Epoch {
+        *self.pruned_epoch.lock()
+    }
+
+    /// Must precede the log records that delete or omit an event of the generation that began in `epoch`.
+    pub fn raise_pruned_epoch(&self, epoch: Epoch) {
+        self.raise_stored_value(&self.pruned_epoch, PRUNED_EPOCH_KEY, epoch);
+    }
+
+    fn raise_stored_value<T: Ord + Serialize>(&self, current: &Mutex<T>, key: &[u8], value: T) {
+        let mut current = current.lock();
+        if value > *current {
+            self.storage.put_metadata(key, Some(&encode_value(&value)));
+            *current = value;
         }
     }
 

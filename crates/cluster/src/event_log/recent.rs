@@ -7,7 +7,7 @@ use std::sync::Arc;
 use foldhash::fast::FixedState;
 use futures_util::future::select_all;
 use parking_lot::Mutex;
-use refquorum_types::{LogPosition, RepositoryId};
+use refquorum_types::{GroupId, LogPosition, RepositoryId};
 use tokio::sync::Notify;
 
 use super::clock::{EventClock, Stamp};
@@ -145,6 +145,14 @@ impl RecentEvents {
         self.0
             .iter()
             .for_each(|shard| shard.lock().waiters.retain(|_, signal| Arc::strong_count(signal) > 1));
+    }
+
+    /// Follows the removal of the rows of `group`. The node may vote in it again, with the events of another generation.
+    pub fn remove_group(&self, group: GroupId) {
+        for mut shard in self.0.iter().map(Mutex::lock) {
+            shard.events.retain(|(event, _)| event.id.replica.group != group);
+            shard.size = shard.events.iter().map(|(event, _)| event.estimate_size()).sum();
+        }
     }
 
     pub(super) fn evict_repository(&self, repository: &RepositoryId) {

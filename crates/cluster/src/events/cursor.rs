@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use refquorum_types::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::topology::{OccupancyHash, Topology};
@@ -23,8 +24,11 @@ struct Bounds {
     majority_stamp: Stamp,
     /// A position may have passed an event up to here without delivering it.
     skipped_stamp: Stamp,
-    /// The `majority_stamp` before a recovery, until a majority has been read since.
+    /// The `majority_stamp` before a recovery, until a majority has been read up to it again.
     recovered_stamp: Stamp,
+    /// The topology version under which the consumer has reached `recovered_stamp`.
+    #[serde(with = "refquorum_types::added_field")]
+    recovered_version: u64,
 }
 
 /// Opaque to clients. Its text has at most 4 KiB for up to 250 nodes, with any number of groups.
@@ -33,9 +37,17 @@ pub struct EventCursor {
     pub(super) feed_id: u64,
     pub(super) topology_version: u64,
     bounds: Bounds,
+    /// At most the lowest position, including that of the seats which the topology omits.
     min_position: Stamp,
     /// The distance of each position from `min_position`.
     offsets: BTreeMap<OccupancyHash, u64>,
+}
+
+impl EventCursor {
+    /// Returns whether a position is at least `max_lag` behind that of the majorities.
+    pub(super) fn is_lagging(&self, max_lag: Duration) -> bool {
+        self.min_position.add_duration(max_lag) <= self.bounds.majority_stamp
+    }
 }
 
 impl fmt::Display for EventCursor {
@@ -65,6 +77,8 @@ pub(super) struct Positions {
     bounds: Bounds,
     /// For each source of the topology, the stamp up to which its log is read.
     stamps: Vec<Stamp>,
+    /// The position of the seats that the topology omits, if it omits any. No read advances it.
+    omitted_position: Option<Stamp>,
 }
 
 impl Positions {
@@ -74,7 +88,12 @@ impl Positions {
         let skipped_stamp = min_end.subtract_duration(UNREACHABLE_START_MARGIN);
         let stamps: Vec<_> = ends.iter().map(|end| end.unwrap_or(skipped_stamp)).collect();
         let majority_stamp = topology.compute_majority_value(|index| stamps[index]);
-        Self { bounds: Bounds { majority_stamp, skipped_stamp, ..Bounds::default() }, stamps }
+        let omitted_position = (!topology.copy_epochs.is_empty()).then_some(skipped_stamp);
+        Self {
+            bounds: Bounds { majority_stamp, skipped_stamp, ..Bounds::default() },
+            stamps,
+            omitted_position,
+        }
     }
 
     /// `topology` is at least as new as that of `cursor`.
@@ -84,8 +103,11 @@ impl Positions {
     pub fn from_cursor(topology: &Topology, cursor: &EventCursor) -> Self {
         let (mut bounds, mut start) = (cursor.bounds, cursor.min_position);
         if topology.recovery_version > cursor.topology_version {
-            let recovered_stamp = bounds.majority_stamp.max(bounds.recovered_stamp);
-            (bounds, start) = (Bounds { recovered_stamp, ..Bounds::default() }, Stamp(0));
+            let (recovered_stamp, recovered_version) = match bounds.majority_stamp {
+                Stamp(0) => (bounds.recovered_stamp, bounds.recovered_version),
+                majority_stamp => (majority_stamp, cursor.topology_version),
+            };
+            (bounds, start) = (Bounds { recovered_stamp, recovered_version, ..Bounds::default() }, Stamp(0));
         }
         let mut stamps = Vec::new();
         for source in &topology.sources {
@@ -95,11 +117,12 @@ impl Positions {
                 bounds.skipped_stamp = bounds.skipped_stamp.max(start);
             }
         }
-        Self { bounds, stamps }
+        Self { bounds, stamps, omitted_position: (!topology.copy_epochs.is_empty()).then_some(start) }
     }
 
     pub fn build_cursor(&self, topology: &Topology) -> EventCursor {
-        let min_position = self.stamps.iter().min().copied().unwrap_or_default();
+        let min_position =
+            self.stamps.iter().chain(&self.omitted_position).min().copied().unwrap_or_default();
         let positions = topology.sources.iter().zip(&self.stamps);
         EventCursor {
             feed_id: topology.feed_id,
@@ -121,29 +144,38 @@ impl Positions {
         self.bounds.skipped_stamp < stamp && stamp <= self.stamps[source_index]
     }
 
-    /// Returns whether a source with `pruned_stamp` may have deleted an event that the consumer has not read.
-    pub fn is_pruned(&self, source_index: usize, pruned_stamp: Stamp) -> bool {
-        pruned_stamp > self.stamps[source_index].max(self.bounds.recovered_stamp)
+    /// Returns whether a source with `pruned_stamp` and `pruned_epoch` may have deleted an event that the consumer has not
+    /// read. `recovered_stamp` does not apply to the events of a later recovery, whose stamps can be lower.
+    pub fn is_pruned(&self, source_index: usize, pruned_stamp: Stamp, pruned_epoch: Epoch) -> bool {
+        let Bounds { recovered_stamp, recovered_version, .. } = self.bounds;
+        pruned_stamp > self.stamps[source_index]
+            && (pruned_stamp > recovered_stamp || pruned_epoch.0 > recovered_version)
     }
 
     /// Moves the position of each source index of `ends` to its stamp.
     ///
-    /// No position stays more than `max_lag` behind that of the majorities. The replicas that were read have recorded the
-    /// same changes by then, and an absent node would otherwise expire the positions of all new occupancies.
+    /// The other positions follow at `max_lag` behind that of the majorities, because an absent node would otherwise expire
+    /// the positions of all new occupancies. They stay before `settled_stamp`, with a margin for a lagging clock: a later
+    /// change may have only an undecided vote on the replicas that were read.
     pub fn advance_positions(
         &mut self,
         topology: &Topology,
         ends: impl IntoIterator<Item = (usize, Stamp)>,
         max_lag: Duration,
+        settled_stamp: Stamp,
     ) {
-        let Self { bounds, stamps } = self;
+        let Self { bounds, stamps, omitted_position } = self;
         ends.into_iter().for_each(|(index, end)| stamps[index] = stamps[index].max(end));
         let majority_stamp = topology.compute_majority_value(|index| stamps[index]);
-        if majority_stamp > bounds.majority_stamp {
-            (bounds.majority_stamp, bounds.recovered_stamp) = (majority_stamp, Stamp(0));
+        bounds.majority_stamp = bounds.majority_stamp.max(majority_stamp);
+        if bounds.majority_stamp >= bounds.recovered_stamp {
+            (bounds.recovered_stamp, bounds.recovered_version) = (Stamp(0), 0);
         }
-        let min_position = bounds.majority_stamp.subtract_duration(max_lag);
-        for stamp in stamps.iter_mut().filter(|stamp| **stamp < min_position) {
+        let min_position = bounds
+            .majority_stamp
+            .subtract_duration(max_lag)
+            .min(settled_stamp.subtract_duration(max_lag / 4));
+        for stamp in stamps.iter_mut().chain(omitted_position).filter(|stamp| **stamp < min_position) {
             (*stamp, bounds.skipped_stamp) = (min_position, bounds.skipped_stamp.max(min_position));
         }
     }

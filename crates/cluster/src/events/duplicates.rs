@@ -91,7 +91,7 @@ fn consult_caches(
 ) -> BTreeMap<usize, Vec<usize>> {
     let mut candidate_indexes = BTreeMap::<_, Vec<_>>::new();
     for (index, candidate) in candidates.iter_mut().enumerate() {
-        let source_indexes = feed.topology.groups[&candidate.event.id.replica.group];
+        let source_indexes = &feed.topology.groups[&candidate.event.id.replica.group];
         let max_position = source_indexes.iter().map(|index| positions.get_position(*index)).max();
         let min_stamp = candidate
             .event
@@ -99,7 +99,7 @@ fn consult_caches(
             .min(max_position.unwrap_or_default())
             .subtract_duration(USUAL_STAMP_DIFFERENCE);
         let mut queried_indexes = SmallVec::<[usize; SEAT_COUNT]>::new();
-        for source_index in source_indexes {
+        for &source_index in source_indexes {
             let (cache, position) = (feed.caches[source_index].lock(), positions.get_position(source_index));
             let stamp = cache.find_stamp(&candidate.event.id);
             candidate.is_delivered |= stamp.is_some_and(|stamp| positions.has_delivered(source_index, stamp));
@@ -133,7 +133,10 @@ impl Events {
             let request = FindEvents { seats: feed.build_expected_seats(source_index), queries };
             let (events, feed) = (self.clone(), feed.clone());
             // A task completes a request that is no longer needed, because a cancellation closes its connection.
-            let call = async move { (source_index, events.call_source(&feed, source_index, request).await) };
+            let call = async move {
+                let results = events.call_source_for_consumer(&feed, source_index, request).await;
+                (source_index, results.ok().flatten())
+            };
             responses.push(self.context.spawn_task(call));
         }
         while pending_indexes.values().flatten().any(|index| !candidates[*index].is_delivered)

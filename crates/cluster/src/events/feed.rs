@@ -10,17 +10,19 @@ use foldhash::HashMap;
 use futures_util::future::{AbortHandle, BoxFuture, abortable};
 use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
+use refquorum_types::Epoch;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::Events;
+use super::settlement::Settlement;
 use super::source::{ExpectedSeats, LogSlice, ReadEventLog, WaitForEvent};
-use super::topology::{Topology, get_topology_version};
-use crate::Result;
+use super::topology::{Source, Topology, get_topology_version};
 use crate::event_log::clock::Stamp;
 use crate::event_log::event::{Event, EventId, Scope};
 use crate::replica_host::majority_read::call_nodes;
 use crate::rpc::Rpc;
+use crate::{ConnectionUse, Result};
 
 const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
 /// The total size of the cached events of all feeds.
@@ -47,6 +49,7 @@ pub(super) struct LogCache {
     stamps: HashMap<EventId, Stamp>,
     min_position: Stamp,
     end: Stamp,
+    settlement: Settlement,
     /// The number of the latest refresh that the node has answered, and the end of its log in the latest answer.
     pub last_answer: Option<(u64, Stamp)>,
     pub failing_since: Option<Instant>,
@@ -55,16 +58,16 @@ pub(super) struct LogCache {
 
 impl LogCache {
     fn new(min_position: Stamp, total_size: Arc<AtomicUsize>) -> Self {
-        let (events, stamps, last_answer, failing_since) = Default::default();
+        let (events, stamps, settlement, last_answer, failing_since) = Default::default();
         let end = min_position.subtract_duration(DUPLICATE_WINDOW);
-        Self { events, stamps, min_position, end, last_answer, failing_since, total_size }
+        Self { events, stamps, min_position, end, settlement, last_answer, failing_since, total_size }
     }
 
     fn append_slice(&mut self, slice: LogSlice) {
         if slice.pruned_stamp > self.end {
             self.min_position = self.min_position.max(slice.pruned_stamp);
         }
-        self.end = self.end.max(slice.end);
+        (self.end, self.settlement) = (self.end.max(slice.end), slice.settlement);
         for event in slice.events {
             self.total_size.fetch_add(event.estimate_size(), Ordering::Relaxed);
             self.stamps.entry(event.id.clone()).or_insert(event.stamp);
@@ -91,7 +94,14 @@ impl LogCache {
             let start_index = self.events.partition_point(|event| event.stamp <= position);
             let events = self.events.range(start_index..).take(limit + 1).cloned().collect();
             let end = self.last_answer.map_or(position, |_| self.end);
-            let mut slice = LogSlice { events, end, has_more: false, pruned_stamp: Stamp(0) };
+            let mut slice = LogSlice {
+                events,
+                end,
+                has_more: false,
+                pruned_stamp: Stamp(0),
+                pruned_epoch: Epoch(0),
+                settlement: self.settlement,
+            };
             slice.truncate_events(limit);
             slice
         })
@@ -126,8 +136,9 @@ pub(super) struct Feed {
 
 impl Feed {
     pub fn build_expected_seats(&self, source_index: usize) -> ExpectedSeats {
-        let Topology { scope, sources, .. } = &self.topology;
-        ExpectedSeats { scope: scope.clone(), epoch_hash: sources[source_index].epoch_hash }
+        let Topology { scope, sources, copy_epochs, .. } = &self.topology;
+        let Source { node, epoch_hash, .. } = sources[source_index];
+        ExpectedSeats { scope: scope.clone(), epoch_hash, copy_epoch: copy_epochs.get(&node).copied() }
     }
 }
 
@@ -163,19 +174,21 @@ impl Feeds {
 }
 
 impl Events {
-    /// Returns the feed of `scope` under the current map.
+    /// Returns the feed of `scope` under the current map, and the current seat copies.
     pub(super) fn open_feed(self: &Arc<Self>, scope: &Scope) -> Result<Arc<FeedHandle>> {
         let (log, mut handles) = (&self.context.event_log, self.feeds.handles.lock());
         let (map, purge_count) = (self.context.require_map()?, log.get_purge_count());
+        let copy_epochs = self.context.list_copy_epochs(&map, scope);
         if let Some((handle, used_at)) = handles.get_mut(scope)
             && handle.feed.topology.version == get_topology_version(&map, scope)
+            && handle.feed.topology.copy_epochs == copy_epochs
             // No request reaches the feed of a purged repository.
             && (handle.purge_count == purge_count || *scope != Scope::Cluster)
         {
             *used_at = Instant::now();
             return Ok(handle.clone());
         }
-        let topology = Topology::new(&map, scope.clone());
+        let topology = Topology::new(&map, scope.clone(), copy_epochs);
         let min_position = log.clock.get_stamp().subtract_duration(DUPLICATE_WINDOW);
         let create_cache = |_| Mutex::new(LogCache::new(min_position, self.feeds.total_size.clone()));
         let (refresh_number, answers, new_events) = Default::default();
@@ -191,6 +204,18 @@ impl Events {
         let _outdated_feed = handles.insert(scope.clone(), (handle.clone(), Instant::now()));
         drop(handles);
         Ok(handle)
+    }
+
+    /// Like [`Self::call_source`], for a single consumer. Its peer connection counts for the client's request.
+    pub(super) async fn call_source_for_consumer<R: Rpc<Service = Self> + Clone + Sync>(
+        self: &Arc<Self>,
+        feed: &Feed,
+        source_index: usize,
+        request: R,
+    ) -> Result<Option<R::Response>> {
+        let node = feed.topology.sources[source_index].node;
+        let _permit = self.context.reserve_connection_with(node, ConnectionUse::Transfer)?;
+        Ok(self.call_source(feed, source_index, request).await)
     }
 
     /// Returns `None` if the source fails or is unresponsive.
@@ -250,7 +275,8 @@ impl Events {
         }
     }
 
-    /// Returns once the log of a source may have an event after `end`, which it has returned after `local_stamp`.
+    /// Returns once the log of a source may have an event after `end`, which it has returned after `local_stamp`. The
+    /// wait is at most half of the maximum lag, so that the position in an idle log does not expire.
     fn wait_for_log<'a>(
         self: &'a Arc<Self>,
         feed: &'a Feed,
@@ -276,6 +302,6 @@ impl Events {
                 );
             }
         };
-        wait.boxed()
+        tokio::time::timeout(self.get_max_lag() / 2, wait).map(drop).boxed()
     }
 }

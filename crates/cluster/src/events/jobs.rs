@@ -1,31 +1,21 @@
 //! The background work for events: expiry, undecided votes and the events of recoveries.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use refquorum_replication::Selector;
-use refquorum_types::{ClusterVersion, Epoch, GroupId, RepositoryKey};
-use smallvec::smallvec;
-use tokio::time::Instant;
+use refquorum_types::{ClusterVersion, GroupId, RepositoryKey};
 
 use super::Events;
 use crate::context::{read_metadata, write_metadata};
 use crate::event_log::clock::Stamp;
 use crate::event_log::event::{Event, EventId, EventKind, Evidence};
 use crate::job::{Job, JobResult, JobSpec, NextStep};
-use crate::replica_host::ReadOptions;
 use crate::tables::events::pruning::prune_expired_events;
 use crate::tables::events::rows::append_events;
 use crate::tables::registers::catalog::{ROOT_NAME, Root, read_stored_root};
-use crate::tables::registers::records::list_voted_repositories;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
-/// A replica that is unloaded without a majority can keep a vote, so the search is repeated.
-const VOTE_SEARCH_INTERVAL: Duration = Duration::from_mins(5);
 const EXPIRY_JOB: JobSpec = JobSpec::new("event_expiry");
 const SETTLEMENT_JOB: JobSpec = JobSpec::new("event_settlement")
     .with_retry(Duration::from_secs(2), "cannot settle the votes for the cluster's event feed yet")
@@ -47,41 +37,6 @@ impl Events {
                 self.context.run_blocking(move || prune_expired_events(&context, start, max_age)).await?;
         }
         Ok(NextStep::After(retention.min(MAX_EXPIRY_INTERVAL)))
-    }
-
-    /// After a crash or a seat copy, only votes may be left of an acknowledged update. It has no event until a read settles
-    /// them, and the cluster's feed reads no repository.
-    async fn settle_votes(self: &Arc<Self>, job: &mut Job<BTreeMap<(GroupId, Epoch), Instant>>) -> JobResult {
-        let mut result: JobResult = Ok(NextStep::After(POLL_INTERVAL));
-        if !self.has_cluster_reader.swap(false, Ordering::Relaxed) {
-            return result;
-        }
-        job.state.retain(|_, searched_at| searched_at.elapsed() < VOTE_SEARCH_INTERVAL);
-        for (group, epoch) in self.context.membership.list_voting_groups() {
-            if job.state.contains_key(&(group, epoch)) || !self.context.reaches_majority(group) {
-                continue;
-            }
-            let storage = self.context.storage.clone();
-            let repositories =
-                self.context.run_blocking(move || list_voted_repositories(&storage, group)).await?;
-            let mut is_settled = true;
-            for repository in repositories {
-                let handle = self.replicas.open_replica(&repository).await?;
-                if handle.get_divergence().is_some()
-                    || self.context.membership.get_voting_seats(&repository).is_none()
-                {
-                    continue;
-                }
-                let selectors = smallvec![Selector::Prefix("".into())];
-                if let Err(error) =
-                    self.replicas.read_registers(&handle, selectors, ReadOptions::WAITING, Vec::new()).await
-                {
-                    (result, is_settled) = (Err(error.into()), false);
-                }
-            }
-            job.state.extend(is_settled.then(|| ((group, epoch), Instant::now())));
-        }
-        result
     }
 
     /// Runs once on each of the five occupants with which a recovery has restarted a group.

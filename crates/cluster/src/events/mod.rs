@@ -10,6 +10,7 @@ mod jobs;
 mod names;
 mod page;
 mod reader;
+mod settlement;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -25,6 +26,7 @@ use self::feed::Feeds;
 pub(crate) use self::jobs::start_jobs;
 use self::names::CreationNames;
 pub use self::reader::EventPage;
+use self::settlement::Settlements;
 use crate::NodeContext;
 use crate::replica_host::ReplicaHost;
 use crate::rpc::{Router, Service};
@@ -34,6 +36,7 @@ pub struct Events {
     replicas: Arc<ReplicaHost>,
     feeds: Feeds,
     creation_names: CreationNames,
+    settlements: Settlements,
     /// Set by each request for this node's part of the cluster's feed.
     has_cluster_reader: AtomicBool,
     is_stopping: watch::Sender<bool>,
@@ -54,12 +57,13 @@ impl Service for Events {
 
 impl Events {
     pub(crate) fn new(replicas: Arc<ReplicaHost>) -> Self {
-        let (feeds, creation_names, has_cluster_reader, is_stopping) = Default::default();
+        let (feeds, creation_names, settlements, has_cluster_reader, is_stopping) = Default::default();
         Self {
             context: replicas.context.clone(),
             replicas,
             feeds,
             creation_names,
+            settlements,
             has_cluster_reader,
             is_stopping,
         }

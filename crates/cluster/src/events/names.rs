@@ -16,8 +16,9 @@ use crate::tables::registers::catalog::{Root, read_stored_root};
 const MAX_CACHED_NAME_COUNT: usize = 1 << 19;
 
 /// Until a repository's root has a record, only a catalog entry of its group has its name. The cache stays empty on a
-/// node whose log no consumer of the cluster's feed reads.
-pub(super) struct CreationNames(Cache<RepositoryId, RepositoryName>);
+/// node whose log no consumer of the cluster's feed reads. A key has the group's generation, because a recovery can
+/// discard a creation.
+pub(super) struct CreationNames(Cache<(RepositoryId, u64), RepositoryName>);
 
 impl Default for CreationNames {
     fn default() -> Self {
@@ -44,9 +45,10 @@ impl Events {
             let event = if *is_purged { event.redact_for_purge() } else { Some(event) };
             let Some(mut event) = event else { continue };
             match (event.id.kind, &event.repository_name) {
-                (EventKind::Created, Some(name)) => {
-                    self.creation_names.0.insert(event.repository.clone(), name.clone())
-                }
+                (EventKind::Created, Some(name)) => self
+                    .creation_names
+                    .0
+                    .insert((event.repository.clone(), event.id.generation), name.clone()),
                 (EventKind::Renamed, _) | (_, Some(_)) => {}
                 (_, None) => event.repository_name = self.find_creation_name(&event.repository, root)?,
             }
@@ -65,8 +67,10 @@ impl Events {
         repository: &RepositoryId,
         root: &Root,
     ) -> io::Result<Option<RepositoryName>> {
-        let find_name =
-            |root: &Root| find_recorded_name(root).or_else(|| self.creation_names.0.get(repository));
+        let generation = self.context.membership.get_generation(repository.group);
+        let find_name = |root: &Root| {
+            find_recorded_name(root).or_else(|| self.creation_names.0.get(&(repository.clone(), generation)))
+        };
         if let Some(name) = find_name(root) {
             return Ok(Some(name));
         }
@@ -74,7 +78,9 @@ impl Events {
         storage.block_until_indexed(storage.get_last_position())?;
         let names = self.list_creation_names(repository.group)?;
         let name = names.get(repository).cloned();
-        names.into_iter().for_each(|(repository, name)| self.creation_names.0.insert(repository, name));
+        names
+            .into_iter()
+            .for_each(|(repository, name)| self.creation_names.0.insert((repository, generation), name));
         Ok(name.or(find_name(&read_stored_root(storage, repository)?)))
     }
 

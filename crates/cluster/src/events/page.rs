@@ -10,7 +10,10 @@ use super::Events;
 use super::cursor::{EventCursor, Positions};
 use super::duplicates::collect_candidates;
 use super::feed::Feed;
+use super::settlement::Settlement;
 use super::source::{LogSlice, ReadEventLog};
+use super::topology::Topology;
+use crate::event_log::clock::Stamp;
 use crate::event_log::event::Event;
 use crate::{Error, Result};
 
@@ -26,6 +29,20 @@ pub(super) struct Page {
     pub has_more: bool,
     /// Whether the cursor can advance in the logs of a majority of every group.
     pub has_majority: bool,
+    /// For each source that was read, the end of its part of the page.
+    ends: Vec<Option<Stamp>>,
+    /// For each source, the result of [`Settlement::get_settled_stamp`] at its end.
+    settled_stamps: Vec<Option<Stamp>>,
+}
+
+impl Page {
+    /// Returns whether the cursor has passed the `log_ends` of a refresh, and the events of the votes that a start or a new
+    /// epoch has left on a majority of every group.
+    pub fn has_reached(&self, topology: &Topology, log_ends: &[Option<Stamp>]) -> bool {
+        self.ends.iter().zip(log_ends).all(|(end, log_end)| end.is_none() || end >= log_end)
+            && topology
+                .compute_majority_value(|index| log_ends[index].and(self.settled_stamps[index]).is_some())
+    }
 }
 
 enum SliceResult {
@@ -44,37 +61,44 @@ impl Events {
         feed: &Feed,
         positions: &Positions,
         source_index: usize,
-    ) -> SliceResult {
+    ) -> Result<SliceResult> {
         let limit = MIN_SLICE_LENGTH.max(SEAT_COUNT * MAX_PAGE_LENGTH / feed.caches.len());
         let after = positions.get_position(source_index);
         {
             let cache = feed.caches[source_index].lock();
             if let Some(slice) = cache.read_slice(after, limit) {
-                return SliceResult::Read { slice, is_cached: true };
+                return Ok(SliceResult::Read { slice, is_cached: true });
             } else if cache.failing_since.is_some() {
-                return SliceResult::Unavailable;
+                return Ok(SliceResult::Unavailable);
             }
         }
         let request = ReadEventLog { seats: feed.build_expected_seats(source_index), after, limit };
-        match self.call_source(feed, source_index, request).await {
-            Some(slice) if positions.is_pruned(source_index, slice.pruned_stamp) => SliceResult::Pruned,
+        Ok(match self.call_source_for_consumer(feed, source_index, request).await? {
+            Some(slice) if positions.is_pruned(source_index, slice.pruned_stamp, slice.pruned_epoch) => {
+                SliceResult::Pruned
+            }
             Some(slice) => SliceResult::Read { slice, is_cached: false },
             None => SliceResult::Unavailable,
-        }
+        })
     }
 
     /// Returns the next events after `cursor`, and moves it past them. The topology of `feed` is at least as new as that
-    /// of `cursor`.
+    /// of `cursor`. `read_settlement` is that of a read of all refs, for a repository's feed.
     pub(super) async fn advance_cursor(
         self: &Arc<Self>,
         feed: &Arc<Feed>,
         cursor: &mut EventCursor,
+        read_settlement: Option<Settlement>,
     ) -> Result<Page> {
         let topology = &feed.topology;
         let mut positions = Positions::from_cursor(topology, cursor);
         let results =
             join_all((0..feed.caches.len()).map(|index| self.read_slice(feed, &positions, index))).await;
-        if !topology.compute_majority_value(|index| !matches!(results[index], SliceResult::Pruned)) {
+        let results = results.into_iter().collect::<Result<Vec<_>>>()?;
+        if topology
+            .iterate_majority_values(|index| matches!(results[index], SliceResult::Pruned))
+            .any(|is_pruned| is_pruned)
+        {
             let retention = self.context.config.event_retention;
             return Err(Error::CursorExpired(format!(
                 "its events are older than event_retention={retention:?}"
@@ -99,9 +123,37 @@ impl Events {
                 slice.truncate_events(slice.events.partition_point(|event| event.stamp < end_stamp));
             }
         }
-        let ends = slices.iter().map(|(index, slice, _)| (*index, slice.end));
-        positions.advance_positions(topology, ends, self.get_max_lag());
+        let (mut ends, mut settled_stamps) = (vec![None; feed.caches.len()], vec![None; feed.caches.len()]);
+        for (index, slice, _) in &slices {
+            (ends[*index], settled_stamps[*index]) =
+                (Some(slice.end), slice.settlement.get_settled_stamp(slice.end));
+        }
+        let settled_stamp = match read_settlement {
+            Some(settlement) => {
+                // This node may be the only reachable one with the events of its read.
+                let own_index =
+                    topology.sources.iter().position(|source| source.node == self.context.node_id);
+                let end = topology
+                    .compute_majority_value(|index| ends[index])
+                    .min(own_index.and_then(|index| ends[index]));
+                end.and_then(|end| settlement.get_settled_stamp(end))
+            }
+            None => topology.compute_majority_value(|index| settled_stamps[index]),
+        };
+        let slice_ends = slices.iter().map(|(index, slice, _)| (*index, slice.end));
+        positions.advance_positions(
+            topology,
+            slice_ends,
+            self.get_max_lag(),
+            settled_stamp.unwrap_or_default(),
+        );
         *cursor = positions.build_cursor(topology);
-        Ok(Page { events, has_more: slices.iter().any(|(_, slice, _)| slice.has_more), has_majority })
+        Ok(Page {
+            events,
+            has_more: slices.iter().any(|(_, slice, _)| slice.has_more),
+            has_majority,
+            ends,
+            settled_stamps,
+        })
     }
 }

@@ -4,33 +4,52 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use refquorum_types::{ClusterVersion, NodeId, QUORUM_SIZE, RepositoryId, RepositoryName};
+use refquorum_placement::ClusterMap;
+use refquorum_types::{ClusterVersion, NodeId, QUORUM_SIZE, RefName, RepositoryId, RepositoryName};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
 use super::cursor::Positions;
 use super::feed::{Feed, FeedHandle};
+use super::settlement::Settlement;
+use super::topology::get_topology_version;
 use super::{EventCursor, Events};
+use crate::cluster_view::MAP_REGISTER;
+use crate::encoding::decode_value;
 use crate::event_log::clock::Stamp;
 use crate::event_log::event::{Event, EventKind, Scope};
 use crate::replica_host::majority_read::call_nodes;
+use crate::replica_host::register::ReadRegister;
 use crate::rpc::{Rpc, RpcResult};
-use crate::{Error, Repository, Result};
+use crate::{ConnectionUse, Error, Repository, Result};
 
 /// How long a request waits for a majority of every group, or for the cluster map of its cursor.
-const MAJORITY_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a refresh waits for a node that no majority needs.
+const MAJORITY_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long a majority of a group may fail to supply its events before a long poll is refused.
+const LONG_POLL_FAILURE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a refresh waits for a node that no majority needs, or for a majority that is unresponsive.
 const MINORITY_TIMEOUT: Duration = Duration::from_millis(500);
 const MAP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The interval at which a waiting request checks its feed for a new map and for failed sources.
 const FEED_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// A request that finds only duplicates and filtered events returns an empty page this long after its timeout.
+const SETTLEMENT_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A request that finds only duplicates, filtered events or undecided votes returns an empty page this long after its timeout.
 const MAX_EXTRA_SCAN_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct EventPage {
     pub events: Vec<Event>,
     pub next_cursor: EventCursor,
+    /// `None` in the response of a peer of release 0.7.0.
+    #[serde(with = "refquorum_types::added_field")]
+    is_end: Option<bool>,
+}
+
+impl EventPage {
+    /// Returns whether the consumer now has the event of every change that was acknowledged before its request.
+    pub fn is_end(&self) -> bool {
+        self.is_end.unwrap_or(self.events.is_empty())
+    }
 }
 
 /// Makes the receiver answer a request for the cluster's feed, so that one node per site follows all logs.
@@ -53,12 +72,13 @@ impl Rpc for ReadClusterPage {
     type Service = Events;
     type Response = Result<EventPage, PageError>;
 
-    async fn execute(self, events: &Arc<Events>, _caller: NodeId) -> RpcResult<Self::Response> {
+    async fn execute(self, events: &Arc<Events>, caller: NodeId) -> RpcResult<Self::Response> {
+        let _permit = events.context.reserve_connection_with(caller, ConnectionUse::Wait)?;
         let mut is_stopping = events.is_stopping.subscribe();
         let result = tokio::select! {
             biased;
             _ = is_stopping.wait_for(|is_stopping| *is_stopping) => return Err("the node is shutting down".into()),
-            result = events.read_page(&Scope::Cluster, self.cursor, self.timeout, self.owners.as_deref()) => result,
+            result = events.read_page(&Scope::Cluster, self.cursor, self.timeout, self.owners.as_deref(), None) => result,
         };
         match result {
             Err(Error::CursorExpired(message)) => Ok(Err(PageError::CursorExpired(message))),
@@ -87,13 +107,20 @@ impl Events {
         cursor: Option<EventCursor>,
         timeout: Duration,
     ) -> Result<EventPage> {
+        let (clock, mut settlement) = (&self.context.event_log.clock, None);
+        let is_lagging = |cursor: &EventCursor| cursor.is_lagging(self.get_max_lag());
         // The local replica then has recorded or skipped every acknowledged update.
-        if cursor.is_none() || timeout.is_zero() || !self.context.has_version(ClusterVersion::V7) {
+        if cursor.as_ref().is_none_or(is_lagging)
+            || timeout.is_zero()
+            || !self.context.has_version(ClusterVersion::V7)
+        {
+            let start = clock.get_stamp();
             repository.read_all_refs().await?;
+            settlement = Some(Settlement { start, end: clock.get_stamp() });
         }
         self.context.require_version(ClusterVersion::V7, "an event feed")?;
         let scope = Scope::Repository(repository.get_id().clone());
-        let mut read = std::pin::pin!(self.read_page(&scope, cursor, timeout, None));
+        let mut read = std::pin::pin!(self.read_page(&scope, cursor, timeout, None, settlement));
         loop {
             // A cached name may belong to an earlier repository, which gets no further event.
             let monitor_replica = async {
@@ -124,13 +151,20 @@ impl Events {
     ) -> Result<EventPage> {
         self.context.require_version(ClusterVersion::V7, "an event feed")?;
         let (started_at, request) = (Instant::now(), ReadClusterPage { cursor, timeout, owners });
-        match call_nodes(self, Vec::from_iter(self.select_cluster_reader()), request.clone()).next().await {
+        let call_reader = async {
+            let node = self.select_cluster_reader()?;
+            // Beyond the limit of either node, this one follows the logs itself, with a few connections for all requests.
+            let _permit = self.context.reserve_peer_connection(ConnectionUse::Wait).ok()?;
+            call_nodes(self, vec![node], request.clone()).next().await
+        };
+        match call_reader.await {
             Some((_, Ok(page))) => Ok(page),
             Some((_, Err(PageError::CursorExpired(message)))) => Err(Error::CursorExpired(message)),
             Some((_, Err(PageError::NoQuorum(message)))) => Err(Error::NoQuorum(message)),
             None => {
                 let timeout = timeout.saturating_sub(started_at.elapsed());
-                self.read_page(&Scope::Cluster, request.cursor, timeout, request.owners.as_deref()).await
+                self.read_page(&Scope::Cluster, request.cursor, timeout, request.owners.as_deref(), None)
+                    .await
             }
         }
     }
@@ -159,22 +193,25 @@ impl Events {
         cursor: Option<EventCursor>,
         timeout: Duration,
         owners: Option<&[String]>,
+        read_settlement: Option<Settlement>,
     ) -> Result<EventPage> {
         let Some(mut cursor) = cursor else {
             let (handle, ends) = self.refresh_feed(scope).await?;
             let next_cursor =
                 Positions::from_ends(&handle.feed.topology, &ends).build_cursor(&handle.feed.topology);
-            return Ok(EventPage { events: Vec::new(), next_cursor });
+            return Ok(EventPage { events: Vec::new(), next_cursor, is_end: Some(true) });
         };
-        let (deadline, mut refreshed_handle) = (Instant::now() + timeout, None::<Arc<FeedHandle>>);
+        let deadline = Instant::now() + timeout;
+        // The feed of the latest refresh, and the ends of its logs.
+        let mut refresh = None::<(Arc<FeedHandle>, Vec<Option<Stamp>>)>;
         loop {
             let mut view_changes = self.context.membership.view_changes.subscribe();
-            let handle = match &refreshed_handle {
-                Some(handle) => handle.clone(),
+            let handle = match &refresh {
+                Some((handle, _)) => handle.clone(),
                 None => self.open_cursor_feed(scope, &cursor).await?,
             };
-            let mut new_events = handle.feed.new_events.subscribe();
-            let mut page = self.advance_cursor(&handle.feed, &mut cursor).await?;
+            let (mut new_events, mut next_cursor) = (handle.feed.new_events.subscribe(), cursor.clone());
+            let mut page = self.advance_cursor(&handle.feed, &mut next_cursor, read_settlement).await?;
             if let Some(owners) = owners {
                 page.events =
                     page.events.into_iter().filter_map(|event| restrict_event(event, owners)).collect();
@@ -182,18 +219,33 @@ impl Events {
                 // Omits the renames of purged repositories.
                 page.events.retain(|event| event.repository_name.is_some());
             }
-            let now = Instant::now();
-            if !page.events.is_empty() || (page.has_more && now >= deadline + MAX_EXTRA_SCAN_TIME) {
-                return Ok(EventPage { events: page.events, next_cursor: cursor });
+            let has_events = !page.events.is_empty();
+            if has_events && timeout.is_zero() && !page.has_more && refresh.is_none() {
+                // The last page of a busy feed has events. Without a majority, it is still delivered.
+                refresh = self.refresh_feed(scope).await.ok();
+                if refresh.is_some() {
+                    continue;
+                }
+            }
+            cursor = next_cursor;
+            let is_end =
+                refresh.as_ref().is_some_and(|(_, ends)| page.has_reached(&handle.feed.topology, ends));
+            let (now, is_refreshed) = (Instant::now(), refresh.is_some());
+            let is_overdue = now >= deadline + MAX_EXTRA_SCAN_TIME
+                && (page.has_more || (is_refreshed && page.has_majority));
+            if has_events || is_overdue || (is_end && !page.has_more) {
+                return Ok(EventPage { events: page.events, next_cursor: cursor, is_end: Some(is_end) });
             } else if page.has_more {
                 tokio::task::yield_now().await;
-            } else if refreshed_handle.is_some() && page.has_majority {
-                return Ok(EventPage { events: page.events, next_cursor: cursor });
-            } else if refreshed_handle.is_some() || has_lost_majority(&handle.feed) {
+            } else if is_refreshed && page.has_majority {
+                // The sources are still settling their votes.
+                tokio::time::sleep(SETTLEMENT_POLL_INTERVAL).await;
+                refresh = Some(self.refresh_feed(scope).await?);
+            } else if is_refreshed || has_lost_majority(&handle.feed) {
                 return Err(self.build_no_majority_error());
             } else if now >= deadline {
                 // An empty page states that no acknowledged change is left, which the caches cannot tell.
-                refreshed_handle = Some(self.refresh_feed(scope).await?.0);
+                refresh = Some(self.refresh_feed(scope).await?);
             } else {
                 tokio::select! {
                     biased;
@@ -226,10 +278,28 @@ impl Events {
             } else if handle.feed.topology.version >= cursor.topology_version {
                 return Ok(handle);
             } else if started_at.elapsed() >= MAJORITY_TIMEOUT {
-                return Err(Error::NoQuorum("the cluster map of this node is older than the cursor".into()));
+                return Err(match self.is_discarded_version(scope, cursor.topology_version).await? {
+                    true => Error::CursorExpired("a recovery has discarded its cluster map".into()),
+                    false => Error::NoQuorum("the cluster map of this node is older than the cursor".into()),
+                });
             }
             tokio::time::sleep(MAP_POLL_INTERVAL).await;
         }
+    }
+
+    /// Returns whether a majority confirms that no map has reached `topology_version`. Two recoveries from one backup
+    /// get their versions in random order.
+    async fn is_discarded_version(&self, scope: &Scope, topology_version: u64) -> Result<bool> {
+        let request =
+            ReadRegister { repository: RepositoryId::SYSTEM, name: RefName::from_trusted(MAP_REGISTER) };
+        if !self.context.reaches_majority(request.repository.group) {
+            return Ok(false);
+        }
+        let value = self.replicas.read_register(request).await?;
+        let stored_map: Option<Arc<ClusterMap>> = value.as_deref().map(decode_value).transpose()?;
+        // The map of a recovery takes effect before it is stored.
+        let mut maps = stored_map.into_iter().chain([self.context.require_map()?]);
+        Ok(maps.all(|map| get_topology_version(&map, scope) < topology_version))
     }
 
     /// Makes the feed of `scope` read all reachable logs to their ends, and returns those. Concurrent calls share requests.
@@ -249,9 +319,16 @@ impl Events {
                     ends.push(end);
                 }
                 let has_majority = feed.topology.compute_majority_value(|index| ends[index].is_some());
+                let is_responsive =
+                    |index: usize| self.context.is_node_responsive(feed.topology.sources[index].node);
+                let timeout = if feed.topology.compute_majority_value(is_responsive) {
+                    MAJORITY_TIMEOUT
+                } else {
+                    MINORITY_TIMEOUT
+                };
                 if has_majority && (!has_pending_source || started_at.elapsed() >= MINORITY_TIMEOUT) {
                     return Ok((handle, ends));
-                } else if !has_pending_source && started_at.elapsed() >= MAJORITY_TIMEOUT {
+                } else if !has_pending_source && started_at.elapsed() >= timeout {
                     return Err(self.build_no_majority_error());
                 }
                 _ = tokio::time::timeout(MAP_POLL_INTERVAL, answers.changed()).await;
@@ -262,7 +339,10 @@ impl Events {
 
 fn has_lost_majority(feed: &Feed) -> bool {
     let is_usable = |index: usize| {
-        feed.caches[index].lock().failing_since.is_none_or(|since| since.elapsed() < MAJORITY_TIMEOUT)
+        feed.caches[index]
+            .lock()
+            .failing_since
+            .is_none_or(|since| since.elapsed() < LONG_POLL_FAILURE_TIMEOUT)
     };
     !feed.topology.compute_majority_value(is_usable)
 }

@@ -6,10 +6,11 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use refquorum_types::{NodeId, ObjectId};
+use refquorum_types::{Epoch, GroupId, NodeId, ObjectId};
 use serde::{Deserialize, Serialize};
 
 use super::Events;
+use super::settlement::Settlement;
 use super::topology::compute_epoch_hash;
 use crate::environment::BlockingPool;
 use crate::event_log::clock::Stamp;
@@ -25,21 +26,33 @@ const MAX_WAIT_TIME: Duration = Duration::from_secs(1);
 pub(super) struct ExpectedSeats {
     pub scope: Scope,
     pub epoch_hash: u64,
+    /// The reader omits the seats that the receiver has gained in this epoch or later.
+    #[serde(with = "refquorum_types::added_field")]
+    pub copy_epoch: Option<Epoch>,
 }
 
 impl ExpectedSeats {
-    /// Fails unless the node votes in exactly the expected groups and epochs. Otherwise the reader's position would pass
-    /// events that the node has removed, or has yet to copy.
-    fn check_seats(&self, events: &Events) -> RpcResult<()> {
+    /// Returns the expected groups and epochs, sorted. Fails unless the node votes in exactly these. Otherwise the reader's
+    /// position would pass events that the node has removed, or has yet to copy.
+    fn check_seats(&self, events: &Events) -> RpcResult<Vec<(GroupId, Epoch)>> {
         let membership = &events.context.membership;
         let groups = match &self.scope {
-            Scope::Cluster => membership.list_voting_groups(),
+            Scope::Cluster => {
+                let (view, mut groups) = (membership.get_view(), membership.list_voting_groups());
+                if let Some(copy_epoch) = self.copy_epoch {
+                    let find_since_epoch = |group| view.find_since_epoch(group, events.context.node_id);
+                    groups.retain(|(group, _)| {
+                        find_since_epoch(*group).is_some_and(|epoch| epoch < copy_epoch)
+                    });
+                }
+                groups
+            }
             Scope::Repository(id) => {
                 Vec::from_iter(membership.get_voting_seats(id).map(|group| (id.group, group.epoch)))
             }
         };
         match compute_epoch_hash(&groups) == self.epoch_hash {
-            true => Ok(()),
+            true => Ok(groups),
             false => Err("the node has another cluster map than the reader, or is copying a seat".into()),
         }
     }
@@ -62,6 +75,12 @@ pub(super) struct LogSlice {
     pub has_more: bool,
     /// The events up to here may be missing.
     pub pruned_stamp: Stamp,
+    /// The epoch of the latest recovery whose generation has a missing event, or 0.
+    #[serde(with = "refquorum_types::added_field")]
+    pub pruned_epoch: Epoch,
+    /// Set for the cluster's feed.
+    #[serde(with = "refquorum_types::added_field")]
+    pub settlement: Settlement,
 }
 
 impl LogSlice {
@@ -83,7 +102,9 @@ impl Rpc for ReadEventLog {
         let (Self { seats, after, limit }, context) = (self, &service.context);
         let is_cluster_scope = seats.scope == Scope::Cluster;
         service.has_cluster_reader.fetch_or(is_cluster_scope, Ordering::Relaxed);
-        seats.check_seats(service)?;
+        let groups = seats.check_seats(service)?;
+        let settlement =
+            if is_cluster_scope { service.combine_settlements(&groups) } else { Settlement::default() };
         let mut end = context.event_log.clock.allocate_durable_stamp().await;
         let (mut events, eviction_mark) =
             context.event_log.recent.list_events(&seats.scope, after, limit + 1);
@@ -101,16 +122,21 @@ impl Rpc for ReadEventLog {
         events.retain(|event| event.stamp <= end);
         events.sort_by(|left, right| (left.stamp, &left.id).cmp(&(right.stamp, &right.id)));
         events.dedup_by(|left, right| (left.stamp, &left.id) == (right.stamp, &right.id));
-        let mut slice =
-            LogSlice { events, end, has_more, pruned_stamp: context.event_log.get_pruned_stamp() };
+        let (pruned_stamp, pruned_epoch) =
+            (context.event_log.get_pruned_stamp(), context.event_log.get_pruned_epoch());
+        let mut slice = LogSlice { events, end, has_more, pruned_stamp, pruned_epoch, settlement };
         slice.truncate_events(limit);
+        // The node has no current roots and catalog entries for the other groups, which it is copying or has lost.
+        slice.events.retain(|event| {
+            groups.binary_search_by_key(&event.id.replica.group, |(group, _)| *group).is_ok()
+        });
         if is_cluster_scope && !slice.events.is_empty() {
             let (service, events) = (service.clone(), slice.events);
             slice.events = context
                 .run_in_pool(BlockingPool::NormalPriority, move || service.name_events(events))
                 .await?;
         }
-        seats.check_seats(service).map(|()| slice)
+        seats.check_seats(service).map(|_| slice)
     }
 }
 
@@ -195,6 +221,6 @@ impl Rpc for FindEvents {
         };
         let run_queries = move || queries.into_iter().map(run_query).collect::<io::Result<_>>();
         let results = service.context.run_in_pool(BlockingPool::NormalPriority, run_queries).await?;
-        seats.check_seats(service).map(|()| results)
+        seats.check_seats(service).map(|_| results)
     }
 }

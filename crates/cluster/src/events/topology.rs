@@ -3,15 +3,21 @@
 use std::collections::BTreeMap;
 
 use refquorum_placement::ClusterMap;
-use refquorum_types::{Epoch, GroupId, NodeId, QUORUM_SIZE, SEAT_COUNT};
+use refquorum_types::{Epoch, GroupId, NodeId, QUORUM_SIZE, SEAT_COUNT, Seat};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::NodeContext;
 use crate::encoding::encode_value;
 use crate::event_log::event::Scope;
 
 /// Identifies a node with its occupancies in a scope. It changes whenever the node's log may have lost events or gained
 /// copied ones: with each seat that it gains or loses, and with each new storage id.
 pub(super) type OccupancyHash = [u8; 6];
+
+/// For each node that is copying a seat and votes in an older one, the lowest `since_epoch` of the seats that it copies.
+/// Its source omits all seats from that epoch on, so that the end of each single copy does not rewind its position.
+pub(super) type CopyEpochs = BTreeMap<NodeId, Epoch>;
 
 pub(super) struct Source {
     pub node: NodeId,
@@ -29,8 +35,9 @@ pub(super) struct Topology {
     /// The `version` of the latest recovery in the scope, or 0.
     pub recovery_version: u64,
     pub sources: Vec<Source>,
-    /// The indexes in `sources` of the occupants of each group.
-    pub groups: BTreeMap<GroupId, [usize; SEAT_COUNT]>,
+    pub copy_epochs: CopyEpochs,
+    /// The indexes in `sources` of the occupants of each group, except for the seats that `copy_epochs` omits.
+    pub groups: BTreeMap<GroupId, SmallVec<[usize; SEAT_COUNT]>>,
 }
 
 /// `groups` is sorted.
@@ -46,17 +53,51 @@ pub(super) fn get_topology_version(map: &ClusterMap, scope: &Scope) -> u64 {
     }
 }
 
+impl NodeContext {
+    /// Returns the [`CopyEpochs`] according to the last heartbeats. A repository's feed has one group, and omits no seat.
+    pub(super) fn list_copy_epochs(&self, map: &ClusterMap, scope: &Scope) -> CopyEpochs {
+        let mut copy_epochs = CopyEpochs::new();
+        if *scope != Scope::Cluster {
+            return copy_epochs;
+        }
+        let view = self.membership.get_view();
+        for node in map.nodes.iter().map(|node| node.id) {
+            let find_since_epoch = |id| {
+                map.get_group(id).and_then(|group| Some(group.seats[group.find_seat(node)?].since_epoch))
+            };
+            let mut copy_epoch = None;
+            if node == self.node_id {
+                copy_epoch = view.joining_groups.iterate_groups().filter_map(find_since_epoch).min();
+            } else {
+                self.membership.peers.test_report(node, |report| {
+                    copy_epoch = report.nonvoting_groups.iterate_groups().filter_map(find_since_epoch).min();
+                    true
+                });
+            }
+            let has_older_seat = |epoch: &Epoch| {
+                map.iterate_groups()
+                    .filter_map(|(id, _)| find_since_epoch(id))
+                    .any(|since_epoch| since_epoch < *epoch)
+            };
+            copy_epochs.extend(copy_epoch.filter(has_older_seat).map(|epoch| (node, epoch)));
+        }
+        copy_epochs
+    }
+}
+
 impl Topology {
-    pub fn new(map: &ClusterMap, scope: Scope) -> Self {
+    pub fn new(map: &ClusterMap, scope: Scope, copy_epochs: CopyEpochs) -> Self {
         let groups: Vec<_> = match &scope {
             Scope::Cluster => map.iterate_groups().collect(),
             Scope::Repository(id) => {
                 map.get_group(id.group).map(|group| (id.group, group)).into_iter().collect()
             }
         };
+        let is_supplied =
+            |seat: &&Seat| copy_epochs.get(&seat.node).is_none_or(|epoch| seat.since_epoch < *epoch);
         let mut seats = BTreeMap::<NodeId, (Vec<_>, Vec<_>)>::new();
         for (id, group) in &groups {
-            for seat in group.seats {
+            for seat in group.seats.iter().filter(is_supplied) {
                 let (since_epochs, epochs) = seats.entry(seat.node).or_default();
                 since_epochs.push((*id, seat.since_epoch));
                 epochs.push((*id, group.epoch));
@@ -76,8 +117,11 @@ impl Topology {
             recovery_version: recoveries.map(|recovery| recovery.epoch.0).max().unwrap_or(0),
             groups: groups
                 .iter()
-                .map(|(id, group)| (*id, group.seats.map(|seat| find_index(seat.node))))
+                .map(|(id, group)| {
+                    (*id, group.seats.iter().filter(is_supplied).map(|seat| find_index(seat.node)).collect())
+                })
                 .collect(),
+            copy_epochs,
             sources,
             scope,
         }
@@ -85,10 +129,19 @@ impl Topology {
 
     /// Returns the highest value that `get_value` reaches for the source indexes of a majority of every group.
     pub fn compute_majority_value<T: Copy + Ord + Default>(&self, get_value: impl Fn(usize) -> T) -> T {
+        self.iterate_majority_values(get_value).min().unwrap_or_default()
+    }
+
+    /// Like [`Self::compute_majority_value`], for each group. An omitted seat has the default value.
+    pub fn iterate_majority_values<T: Copy + Ord + Default>(
+        &self,
+        get_value: impl Fn(usize) -> T,
+    ) -> impl Iterator<Item = T> {
         let values: Vec<_> = (0..self.sources.len()).map(get_value).collect();
-        let compute_group_value = |indexes: &[usize; SEAT_COUNT]| {
-            *indexes.map(|index| values[index]).select_nth_unstable(SEAT_COUNT - QUORUM_SIZE).1
-        };
-        self.groups.values().map(compute_group_value).min().unwrap_or_default()
+        self.groups.values().map(move |indexes| {
+            let mut group_values: [T; SEAT_COUNT] =
+                std::array::from_fn(|seat| indexes.get(seat).map_or_else(T::default, |index| values[*index]));
+            *group_values.select_nth_unstable(SEAT_COUNT - QUORUM_SIZE).1
+        })
     }
 }

@@ -165,6 +165,7 @@ impl MembershipDriver {
         while !unload_group().await {
             tokio::time::sleep(RETRY_DELAY).await;
         }
+        self.context.event_log.recent.remove_group(group);
         result?;
         if let Some(storage_id) = storage_id {
             self.record_removal(group, storage_id).await;

@@ -1,10 +1,15 @@
 //! Event feeds across skipped versions, lost applications, replaced disks and recoveries.
 
 use refquorum_check::history::{Transaction, Update};
+use refquorum_cluster::Error;
 use refquorum_replication::Message;
 
 use super::*;
 use crate::events::Consumer;
+
+fn has_event(consumer: &Consumer, oid: &str) -> bool {
+    consumer.feed.events.iter().any(|event| event.oid.as_deref() == Some(oid))
+}
 
 impl Simulation {
     /// Returns a consumer of the cluster's feed and one of the repository's, each with its first cursor.
@@ -141,6 +146,113 @@ fn cursor_continues_with_a_new_incarnation_after_a_recovery() {
             let actual: Vec<_> = events.map(|event| (&*event.r#type, event.oid.as_ref())).collect();
             assert_eq!(actual, [("repository_changed", None), ("ref", Some(&oid))], "{:?}", consumer.feed);
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn first_empty_page_after_a_restart_follows_the_update_of_which_only_votes_are_left() {
+    run_sequence(&[], 1, async |simulation| {
+        let [mut consumer, _] = simulation.create_consumers().await;
+        simulation.set_loss_filter(|sender, _, message| {
+            sender == "west-1" && matches!(message, Message::Commit { .. } | Message::BarrierReply(_))
+        });
+        let oid = simulation.push_commit("west-1", REPOSITORY, false).await?;
+        simulation.apply_to_machines(&FOUNDER_NAMES, Machine::kill_process);
+        simulation.clear_loss_filter();
+        simulation.start_nodes(&["east-1", "east-2", "west-2", "far-1"]);
+        sleep(REACTION_TIME).await;
+        while simulation.read_event_page(&mut consumer, Duration::ZERO).await != Some(0) {}
+        assert!(has_event(&consumer, &oid), "{:?}", consumer.feed);
+        Ok(())
+    });
+}
+
+#[test]
+fn cursor_keeps_the_positions_of_a_partitioned_site_while_a_vote_is_undecided() {
+    run_sequence(&[], 1, async |simulation| {
+        let [mut consumer, _] = simulation.create_consumers().await;
+        simulation.apply_to_machines(&["west-2", "far-1"], Machine::kill_process);
+        simulation.set_loss_filter(|_, receiver, message| {
+            receiver == "west-1"
+                && matches!(
+                    message,
+                    Message::Accepted { .. } | Message::Commit { .. } | Message::BarrierReply(_)
+                )
+        });
+        let oid = simulation.push_commit("east-1", REPOSITORY, false).await?;
+        simulation.get_machine("west-1").kill_process();
+        sleep(REACTION_TIME).await;
+        simulation.apply_to_machines(&["east-1", "east-2"], Machine::kill_process);
+        simulation.set_loss_filter(|_, _, message| matches!(message, Message::Accept { .. }));
+        simulation.start_nodes(&["west-1", "west-2", "far-1"]);
+        // The absence exceeds the maximum lag of a position.
+        sleep(Duration::from_mins(11)).await;
+        simulation.read_to_end(&mut consumer).await;
+
+        simulation.apply_to_machines(&["west-2", "far-1"], Machine::kill_process);
+        simulation.clear_loss_filter();
+        simulation.start_nodes(&["east-1", "east-2"]);
+        simulation.delete_branch("east-1", oid.clone()).await?;
+        simulation.erase_machines(&["west-1"]);
+        simulation.settle_cluster().await?;
+        simulation.read_to_end(&mut consumer).await;
+        assert!(has_event(&consumer, &oid), "{:?}", consumer.feed);
+        Ok(())
+    });
+}
+
+#[test]
+fn cursor_advances_during_a_repair_and_then_gets_the_copied_events() {
+    run_sequence(&["east-3"], 8, async |simulation| {
+        let [mut consumer, _] = simulation.create_consumers().await;
+        let mut repositories = Vec::new();
+        for group in 0..8 {
+            repositories.push(simulation.create_repository_in_group(&format!("repair-{group}"), group).await);
+        }
+        simulation.apply_to_machines(&["east-3", "far-1"], Machine::kill_process);
+        let copy_requests = ["east-1", "east-2"].map(|name| (NodeId::from_name(name), "/export-seat"));
+        simulation.network.blocked_requests.lock().extend(copy_requests);
+        sleep(REACTION_TIME).await;
+        simulation.change_node_through("west-1", "east-3", NodeCommand::Replace).await;
+        let is_copying = |status: &ClusterStatus| {
+            let reports = ["east-1", "east-2"].map(|name| find_node(status, name).report.as_ref());
+            reports.iter().all(|report| report.is_some_and(|report| report.joining_seat_count > 0))
+        };
+        simulation.wait_for_status("west-1", "two nodes copy seats", is_copying).await?;
+        for repository in &repositories {
+            simulation.push_commit("west-1", repository, false).await?;
+        }
+        simulation.read_to_end(&mut consumer).await;
+        assert_eq!(consumer.feed.error, None);
+
+        for repository in &repositories {
+            simulation.push_commit("west-1", repository, false).await?;
+        }
+        simulation.network.blocked_requests.lock().clear();
+        simulation.settle_cluster().await?;
+        simulation.erase_machines(&["west-1", "west-2"]);
+        simulation.finish_consumer(consumer).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn refuses_the_cluster_feed_within_two_seconds_without_the_majority_of_one_group() {
+    run_sequence(&SECOND_NODE_SET, 2, async |simulation| {
+        let system_names = simulation.list_system_names().await;
+        let other_names = simulation.scenario.node_names.iter().filter(|name| !system_names.contains(name));
+        simulation.apply_to_machines(&Vec::from_iter(other_names.copied().take(3)), Machine::kill_process);
+        sleep(REACTION_TIME).await;
+        let started_at = Instant::now();
+        let read = run_command(simulation.get_machine(system_names[0]), async |cluster| {
+            cluster.events.read_cluster_events(None, Duration::ZERO, None).await
+        });
+        let (result, elapsed) = (read.await, started_at.elapsed());
+        assert!(
+            matches!(result, Err(Error::NoQuorum(_))) && elapsed < Duration::from_secs(2),
+            "result={result:?}, elapsed={elapsed:?}"
+        );
         Ok(())
     });
 }

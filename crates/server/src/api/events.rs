@@ -6,7 +6,7 @@ use refquorum_cluster::{EventCursor, EventPage, Repository};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::refs::{MAX_WAIT_SECONDS, is_waiting};
+use super::refs::{MAX_WAIT_SECONDS, refuse_proxied_wait};
 use crate::call::Call;
 use crate::error::{Error, Result};
 use crate::response::{JSON_TYPE, Response, build_ok_response};
@@ -16,6 +16,9 @@ struct EventList<'a> {
     events: Vec<Event<'a>>,
     /// Opaque, and valid on every node for at least `event_retention`.
     next_cursor: String,
+    /// Whether the consumer now has every change that was acknowledged before this request. It can be false for the last
+    /// page of a long poll.
+    is_end: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -74,10 +77,7 @@ async fn wait_for_page<F: Future<Output = refquorum_cluster::Result<EventPage>>>
             () = guard.wait_for_shutdown() => {}
         }
     }
-    // After a refusal, the proxying node continues the wait on another replica.
-    if call.hop_count > 0 && is_waiting(call) {
-        return Err(Error::from_overload("the node is shutting down"));
-    }
+    refuse_proxied_wait(call)?;
     Ok(read_page(cursor, Duration::ZERO).await?)
 }
 
@@ -85,6 +85,7 @@ fn build_page_response(call: &Call<'_>, page: &EventPage) -> Result<Response> {
     let list = EventList {
         events: page.events.iter().map(convert_event).collect(),
         next_cursor: page.next_cursor.to_string(),
+        is_end: page.is_end(),
     };
     let body = serde_json::to_vec(&list).expect("a page is valid JSON");
     Ok(build_ok_response(JSON_TYPE, call.server.budgets.request_memory.reserve_response(body.into())?))

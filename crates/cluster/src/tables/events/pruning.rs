@@ -67,7 +67,14 @@ pub(crate) fn prune_expired_events(
         }
         context.event_log.raise_pruned_stamp(*entry.stamps.end());
         (start, entry_count) = (*entry.stamps.start(), entry_count + 1);
-        rewrite_events(storage, &entry.replica, entry.stamps, |_| None)?;
+        let map = context.membership.get_map();
+        let recovery = map.as_ref().and_then(|map| map.recoveries.get(&entry.replica.group));
+        rewrite_events(storage, &entry.replica, entry.stamps, |event| {
+            if let Some(recovery) = recovery.filter(|recovery| recovery.generation == event.id.generation) {
+                context.event_log.raise_pruned_epoch(recovery.epoch);
+            }
+            None
+        })?;
         let position = storage.put_metadata(&entry.key, None);
         if entry_count.is_multiple_of(PAGE_LENGTH) {
             storage.block_until_indexed(position)?;
