@@ -35,6 +35,7 @@ use crate::encoding::{decode_value, encode_value};
 use crate::environment::{BlockingPool, Environment, Executor, PeerNetwork, TaskHandle};
 use crate::event_log::EventLog;
 use crate::job::{JobRegistry, JobSpec, JobStep};
+use crate::peer_connections::PeerConnections;
 use crate::retention::RunningClock;
 use crate::{Error, Result, StartError};
 
@@ -87,6 +88,7 @@ pub struct NodeContext {
     pub(crate) health: Health,
     pub(crate) majority_cache: MajorityCache,
     pub(crate) peer_loads: PeerLoads,
+    pub(crate) peer_connections: PeerConnections,
     pub(crate) log_progress: LogProgress,
     pub(crate) diverged_names: DivergedNames,
     pub(crate) incomplete_replicas: IncompleteReplicas,
@@ -142,6 +144,7 @@ impl NodeContext {
             health: Health::default(),
             majority_cache: MajorityCache::default(),
             peer_loads: PeerLoads::default(),
+            peer_connections: PeerConnections::default(),
             log_progress: LogProgress::default(),
             key_fingerprints: ArcSwap::default(),
             counters: Counters::default(),
