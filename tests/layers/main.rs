@@ -35,6 +35,7 @@ const CLUSTER_LAYERS: Layers = &[
         "cluster_view",
         "disk_stall",
         "event_log",
+        "peer_connections",
         "retention",
         "rpc",
     ],

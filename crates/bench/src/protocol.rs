@@ -202,6 +202,17 @@ pub fn classify_write_status(status: u16, body: &[u8]) -> Outcome {
     }
 }
 
+/// Fails if the advertisement for a token that writes one branch has more than that, `main` and the shared branches.
+pub(crate) fn check_scoped_ref_count(ref_count: usize) -> Result<(), Failure> {
+    const MAX_REF_COUNT: usize = 2 + 256;
+    match ref_count {
+        ..=MAX_REF_COUNT => Ok(()),
+        _ => Err(Failure::Wrong(format!(
+            "the advertisement has ref_count={ref_count}, expected at most {MAX_REF_COUNT}"
+        ))),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -26,8 +26,7 @@ use crate::call::{
 };
 use crate::error::{Error, Result};
 use crate::idempotency::convert_refusal;
-use crate::peer_requests::reserve_peer_connection;
-use crate::proxy::OVERLOAD_HEADER;
+use crate::proxy::{OVERLOAD_HEADER, reserve_peer_connection};
 use crate::read_batch::ReadBatch;
 use crate::request_rates::estimate_cost;
 use crate::response::{Response, TEXT_TYPE, build_error_response, build_ok_response, disable_keep_alive};

@@ -2,19 +2,17 @@
 
 use std::sync::Arc;
 
-use http::request::Parts;
 use http::{HeaderValue, Method, Request, Uri};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
-use refquorum_cluster::{ConnectionPermit, ConnectionUse, ProxyHandler};
+use refquorum_cluster::ProxyHandler;
 use refquorum_transport::body::box_body;
-use refquorum_transport::{Body, BoxFuture, ShortRequest};
+use refquorum_transport::{Body, BoxFuture};
 use tokio::sync::oneshot;
 
 use crate::call::Origin;
 use crate::connection::{ExecutorKind, get_executor_kind};
 use crate::dispatch::handle_request;
-use crate::error::Result;
 use crate::proxy::SHUTDOWN_HEADER;
 use crate::response::Response;
 use crate::route::Route;
@@ -57,21 +55,6 @@ impl PeerRequestHandler {
         let is_hot = |name| self.0.hot_repositories.is_hot(name, route.is_read());
         ExecutorKind { is_reader: route.is_read(), is_hot: route.get_repository_name().is_some_and(is_hot) }
     }
-}
-
-/// Counts the connection on which a peer has proxied a request. A short request shares the peer's link.
-pub(crate) fn reserve_peer_connection(
-    server: &Server,
-    route: Route<'_>,
-    head: &Parts,
-    origin: Origin<'_>,
-) -> Result<Option<ConnectionPermit>> {
-    if matches!(origin, Origin::Client(_)) || head.extensions.get::<ShortRequest>().is_some() {
-        return Ok(None);
-    }
-    let connection_use =
-        if route.is_long_poll(head.uri.query()) { ConnectionUse::Wait } else { ConnectionUse::Transfer };
-    Ok(Some(server.cluster.context.reserve_peer_connection(connection_use)?))
 }
 
 async fn serve_peer_request(server: Arc<Server>, request: Request<Body>, hop_count: u8) -> Response {

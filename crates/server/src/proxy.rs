@@ -3,17 +3,22 @@
 use http::header::{
     ACCEPT_ENCODING, AUTHORIZATION, CONNECTION, DATE, IF_NONE_MATCH, IF_RANGE, RANGE, TRANSFER_ENCODING,
 };
+use http::request::Parts;
 use http::{HeaderName, HeaderValue, Request};
-use refquorum_cluster::{Error as ClusterError, Forwarded, ProxiedWrite, ProxyLimit};
+use refquorum_cluster::{
+    ConnectionPermit, ConnectionUse, Error as ClusterError, Forwarded, ProxiedWrite, ProxyLimit,
+};
 use refquorum_config::SIGNATURE_HEADER;
-use refquorum_transport::Body;
+use refquorum_transport::{Body, ShortRequest};
 use refquorum_types::NodeId;
 
 use crate::audit_log::annotate_request;
-use crate::call::{Call, GIT_PROTOCOL_HEADER, REQUEST_ID_HEADER};
+use crate::call::{Call, GIT_PROTOCOL_HEADER, Origin, REQUEST_ID_HEADER};
 use crate::connection::get_executor_kind;
 use crate::error::Result;
 use crate::idempotency::IDEMPOTENCY_KEY_HEADER;
+use crate::route::Route;
+use crate::state::Server;
 
 /// Asks the receiver of a proxied request to confirm the expiry, because only it has a barrier.
 pub(crate) const CONFIRM_EXPIRY_HEADER: HeaderName = HeaderName::from_static("refquorum-confirm-expiry");
@@ -30,6 +35,21 @@ static HOT_LIMIT: ProxyLimit = ProxyLimit::new(3584, "requests to hot repositori
 /// An extension of the response of a peer.
 #[derive(Clone, Copy)]
 pub(crate) struct ProxiedResponse;
+
+/// Counts the connection on which a peer has proxied a request. A short request shares the peer's link.
+pub(crate) fn reserve_peer_connection(
+    server: &Server,
+    route: Route<'_>,
+    head: &Parts,
+    origin: Origin<'_>,
+) -> Result<Option<ConnectionPermit>> {
+    if matches!(origin, Origin::Client(_)) || head.extensions.get::<ShortRequest>().is_some() {
+        return Ok(None);
+    }
+    let connection_use =
+        if route.is_long_poll(head.uri.query()) { ConnectionUse::Wait } else { ConnectionUse::Transfer };
+    Ok(Some(server.cluster.context.reserve_peer_connection(connection_use)?))
+}
 
 /// Tries `nodes` in order. A write goes to the next node only if it has no effect through the previous one.
 /// A read also does after a refusal for overload, unless it is hot, and thus the likely cause.

@@ -14,7 +14,9 @@ use super::{Branch, LoadOptions, Workload};
 use crate::client::limit_duration;
 use crate::failure::Failure;
 use crate::history::{Outcome, RefValue, UpdateTicket};
-use crate::protocol::{RefUpdate, encode_push, iterate_advertised_refs, parse_push_response};
+use crate::protocol::{
+    RefUpdate, check_scoped_ref_count, encode_push, iterate_advertised_refs, parse_push_response,
+};
 use crate::random::create_random;
 use crate::recorder::Operation;
 use crate::remote::{Remote, get_body, resolve_outcome};
@@ -260,6 +262,7 @@ impl Workload<'_> {
         } else {
             // The other branches are optional, because only the small directories are advertised.
             let refs = refs.collect::<Result<Vec<_>, _>>()?;
+            check_scoped_ref_count(refs.len())?;
             let listed_indexes = refs.iter().filter_map(|(name, _)| self.table.find_index(name));
             let indexes: BTreeSet<_> =
                 listed_indexes.chain([branch.ref_index, self.main.ref_index]).collect();

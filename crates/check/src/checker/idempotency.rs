@@ -58,8 +58,9 @@ fn reduce_attempts(
                 rejection,
             ));
         }
-        // A rejection is final, so an attempt can get the one of an earlier attempt.
-        operations.push(convert_attempt(rejection, first_start.unwrap_or(rejection.start)));
+        // The rejection of a catalog request is final, so an attempt can get the one of an earlier attempt.
+        let start = first_start.filter(|_| !matches!(request, Request::UpdateRefs(_)));
+        operations.push(convert_attempt(rejection, start.unwrap_or(rejection.start)));
     }
     operations
 }

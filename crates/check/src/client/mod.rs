@@ -16,7 +16,7 @@ use serde_json::json;
 use ureq::Agent;
 
 use crate::history::{
-    Operation, Record, Recorder, Refs, Request, Response, SECOND, Transaction, Update, WATCH_TIMEOUT,
+    Operation, Record, Recorder, Refs, Request, Response, SECOND, Time, Transaction, Update, WATCH_TIMEOUT,
     matches_pattern,
 };
 use crate::http::{HttpRequest, classify_rejection, format_message, send_request};
@@ -114,7 +114,21 @@ impl Remote<'_> {
         execute_request: impl FnOnce() -> Result<Response, Response>,
     ) -> Response {
         let start = self.recorder.get_time();
-        let response = execute_request().unwrap_or_else(|response| response);
+        self.append_operation(
+            interface,
+            start,
+            request,
+            execute_request().unwrap_or_else(|response| response),
+        )
+    }
+
+    fn append_operation(
+        &self,
+        interface: &str,
+        start: Time,
+        request: Request,
+        response: Response,
+    ) -> Response {
         self.recorder.append_record(&Record::Operation(Operation {
             start,
             end: self.recorder.get_time(),
@@ -208,22 +222,22 @@ impl Remote<'_> {
 
     /// `patterns` are the refs that the token's advertisement of `service` covers.
     pub fn read_advertisement(&self, service: &str, patterns: &[String]) -> Response {
-        self.record_operation("advertisement", Request::ReadRefs(patterns.to_vec()), || {
+        let (start, mut patterns) = (self.recorder.get_time(), patterns.to_vec());
+        let mut execute_request = || {
             let path = format!("/{}.git/info/refs?service={service}", self.repository);
             let body = self.send_request(&HttpRequest::from_path("GET", path))?;
-            let is_covered = |name: &[u8]| {
-                patterns.iter().any(|pattern| match pattern.strip_suffix('*') {
-                    Some(prefix) => name.starts_with(prefix.as_bytes()),
-                    None => name == pattern.as_bytes(),
-                })
-            };
-            // A push advertisement also has the tags, and the branches of small directories.
-            let is_shared = |name: &[u8]| name.starts_with(b"refs/heads/") || name.starts_with(b"refs/tags/");
-            let lines = protocol::iterate_advertised_refs(&body).map_err(classify_failure)?;
-            let lines =
-                lines.filter(|line| !matches!(line, Ok((name, _)) if is_shared(name) && !is_covered(name)));
-            collect_git_refs(patterns, lines)
-        })
+            let lines = Vec::from_iter(protocol::iterate_advertised_refs(&body).map_err(classify_failure)?);
+            // A push advertisement may also have tags and branches of others, whose values are checked too.
+            for name in lines.iter().flatten().map(|(name, _)| format_message(name)) {
+                let is_shared = name.starts_with("refs/heads/") || name.starts_with("refs/tags/");
+                if is_shared && !matches_pattern(&patterns, &name) {
+                    patterns.push(name);
+                }
+            }
+            collect_git_refs(&patterns, lines.into_iter())
+        };
+        let response = execute_request().unwrap_or_else(|response| response);
+        self.append_operation("advertisement", start, Request::ReadRefs(patterns), response)
     }
 
     pub fn push_refs(&self, transaction: Transaction, pack: &[u8]) -> Response {

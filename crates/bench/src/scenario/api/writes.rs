@@ -11,7 +11,9 @@ use crate::client::{limit_duration, retry_step};
 use crate::failure::Failure;
 use crate::history::{Outcome, RefValue};
 use crate::load::convert_outcome;
-use crate::protocol::{RefUpdate, encode_push, iterate_advertised_refs, parse_push_response};
+use crate::protocol::{
+    RefUpdate, check_scoped_ref_count, encode_push, iterate_advertised_refs, parse_push_response,
+};
 use crate::recorder::Operation;
 use crate::ref_table::MAIN_REF;
 use crate::remote::{Remote, get_body, parse_json};
@@ -169,6 +171,7 @@ impl Scenario<'_> {
             (remote.pool.open_connection().await?, &remote.pool.endpoint.host);
         let response = connection.exchange_request(host, &remote.build_advertisement_request()).await?;
         let mut refs = iterate_advertised_refs(get_body(response, 200)?)?.collect::<Result<Vec<_>, _>>()?;
+        check_scoped_ref_count(refs.len())?;
         refs.retain(|(name, _)| [agent.name.as_bytes(), MAIN_REF.as_bytes()].contains(name));
         let own_ref = agent.value.map(|oid| (agent.name.as_bytes(), oid));
         let expected_refs = own_ref.into_iter().chain([(MAIN_REF.as_bytes(), self.fixture.commit_oid)]);
