@@ -17,7 +17,8 @@ use bytes::Bytes;
 use refquorum_git::merge::Change;
 use refquorum_git::{CommitGraph, PackData, ShortagePolicy};
 use refquorum_types::{
-    ClusterVersion, NodeId, ObjectId, RefName, RepositoryId, RepositoryKey, RepositoryName,
+    ClusterVersion, NodeId, ObjectId, QUORUM_SIZE, RefName, RepositoryId, RepositoryKey, RepositoryName,
+    SEAT_COUNT,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -45,6 +46,9 @@ pub struct LandingRequest {
     /// Identifies a request with an idempotency key. Without one, all other fields do, except for `is_dry_run`.
     pub key_digest: Option<RequestDigest>,
 }
+
+/// A change may have crashed each replica whose connection broke during it. One more would end the majority.
+const MAX_DISCONNECTION_COUNT: usize = SEAT_COUNT - QUORUM_SIZE;
 
 /// Passes the changes that this node receives to their landing replicas, and lands those that it is passed.
 pub struct Landings {
@@ -189,7 +193,7 @@ impl Landings {
     async fn call_replicas(self: &Arc<Self>, message: &LandChange) -> Outcome {
         let (context, nodes) =
             (self.get_context(), self.list_landing_nodes(&message.repository, &message.request.target));
-        let (mut outcome, mut unknown_reason) = (Err(Failure::Moved), None);
+        let (mut outcome, mut unknown_reason, mut disconnection_count) = (Err(Failure::Moved), None, 0);
         for (index, &node) in nodes.iter().enumerate() {
             let _permit = match context.reserve_connection_with(node, ConnectionUse::Wait) {
                 Ok(permit) => permit,
@@ -202,6 +206,7 @@ impl Landings {
             outcome = tokio::select! {
                 biased;
                 result = self.call_node(node, message.clone()) => result.unwrap_or_else(|error| {
+                    disconnection_count += usize::from(error.may_have_been_sent());
                     let build_failure = if error.may_have_been_sent() { Failure::Unknown } else { Failure::Unavailable };
                     Err(build_failure(error.to_string()))
                 }),
@@ -221,7 +226,9 @@ impl Landings {
                 _ => break,
             }
             // Each replica without a majority takes as long to refuse.
-            if !context.reaches_majority(message.repository.group) {
+            if disconnection_count == MAX_DISCONNECTION_COUNT
+                || !context.reaches_majority(message.repository.group)
+            {
                 break;
             }
         }

@@ -8,7 +8,8 @@ use refquorum_replication::{Command, Value};
 use super::queue::MAX_QUEUED_COUNT_PER_NODE;
 use super::*;
 use crate::retention::tests::set_row_ages;
-use crate::test_node::TestNode;
+use crate::test_network::{PendingFailures, start_faulty_node};
+use crate::test_node::{TestNode, wait_until};
 use crate::{Credential, RefError, RefUpdate};
 
 const MAIN: &str = "refs/heads/main";
@@ -173,4 +174,24 @@ async fn lands_although_other_receipts_have_reached_their_limit() {
         nodes[0].cluster.landings.land_change(repository, writer, build_request(oid), pack).await.unwrap();
     assert!(!is_rejection(&Ok(result.clone())), "result={result:?}");
     assert_ne!(repository.read_all_refs().await.unwrap().get_ref(MAIN).unwrap().oid, base);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn passes_a_change_to_no_third_replica_after_two_have_disconnected() {
+    let failures = PendingFailures::default();
+    let nodes =
+        TestNode::start_cluster_with(async |config| start_faulty_node(config, failures.clone()).await).await;
+    let ((replicas, base), mut call_counts) = (create_main(&nodes).await, Vec::new());
+    for (node, replica) in nodes.iter().zip(&replicas) {
+        let landings = &node.cluster.landings;
+        let count_nodes =
+            || landings.list_landing_nodes(replica.get_id(), &RefName::from_trusted(MAIN)).len();
+        wait_until("every replica is responsive", || count_nodes() == SEAT_COUNT).await;
+        *failures.lock() = vec![LandChange::PATH; SEAT_COUNT];
+        landings.land_change(replica, TestNode::build_writer(), build_request(base), None).await.ok();
+        call_counts.push(SEAT_COUNT - failures.lock().len());
+    }
+    // A node calls only the replicas that precede it.
+    call_counts.sort_unstable();
+    assert_eq!(call_counts, [0, 1, 2, 2, 2]);
 }
