@@ -2,6 +2,7 @@
 
 mod addresses;
 mod catalog;
+mod catalog_duplicates;
 mod clocks;
 mod declarations;
 mod endorsements;
