@@ -98,6 +98,7 @@ impl Service for Repositories {
         router.add_rpc::<listing::ListNames>(self);
         router.add_rpc::<receipt_search::FindReceipt>(self);
         router.add_rpc::<receipt_search::FindReceipts>(self);
+        router.add_rpc::<receipt_search::FindVersionedReceipts>(self);
         router.add_rpc::<history::DeleteTruncatedEntries>(self);
         router.add_rpc::<history::erased_values::ListRemovedCandidates>(self);
         router.add_rpc::<history::erased_values::StoreErasureCandidates>(self);

@@ -1,9 +1,13 @@
 //! Finds archived receipts on a majority.
+//!
+//! A request can commit again after its receipt has expired, and each replica collects expired receipts by itself. The
+//! result of a request is therefore its receipt with the highest version.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use futures_util::StreamExt;
-use refquorum_types::{NodeId, QUORUM_SIZE, RepositoryId};
+use refquorum_types::{ClusterVersion, NodeId, QUORUM_SIZE, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use super::Repositories;
@@ -42,20 +46,50 @@ impl Rpc for FindReceipts {
     type Service = Repositories;
     type Response = Vec<Receipt>;
 
+    async fn execute(self, repositories: &Arc<Repositories>, caller: NodeId) -> RpcResult<Self::Response> {
+        let receipts = FindVersionedReceipts(self).execute(repositories, caller).await?;
+        Ok(receipts.into_iter().map(|found| found.receipt).collect())
+    }
+}
+
+/// Like [`FindReceipts`], with the version of each receipt. Needs cluster version 8.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct FindVersionedReceipts(FindReceipts);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct VersionedReceipt {
+    /// That of the register which had the receipt, or 0 if the response has none.
+    version: u64,
+    receipt: Receipt,
+}
+
+impl From<Receipt> for VersionedReceipt {
+    fn from(receipt: Receipt) -> Self {
+        Self { version: 0, receipt }
+    }
+}
+
+impl Rpc for FindVersionedReceipts {
+    const PATH: &'static str = "/find-versioned-receipts";
+    type Service = Repositories;
+    type Response = Vec<VersionedReceipt>;
+
     async fn execute(self, repositories: &Arc<Repositories>, _caller: NodeId) -> RpcResult<Self::Response> {
-        let Repositories { context, replicas, .. } = &**repositories;
-        replicas.open_voting_replica(&self.repository).await?;
+        let (Repositories { context, replicas, .. }, FindReceipts { repository, digests }) =
+            (&**repositories, self.0);
+        replicas.open_voting_replica(&repository).await?;
         context.storage.wait_until_indexed(context.storage.get_last_position()).await;
         let mut receipts = Vec::new();
-        for digest in self.digests {
-            for (_, value) in
-                context.storage.scan_state(&self.repository, &build_index_prefix(digest), None, 1)?
-            {
-                receipts.push(decode_value::<ArchiveEntry>(&value)?.receipt);
+        for digest in digests {
+            let mut rows =
+                context.storage.scan_state(&repository, &build_index_prefix(digest), None, usize::MAX)?;
+            if let Some((_, value)) = rows.pop() {
+                let ArchiveEntry { position, receipt, .. } = decode_value(&value)?;
+                receipts.push(VersionedReceipt { version: position.version, receipt });
             }
         }
         // A node that has lost its seat meanwhile may have removed entries.
-        replicas.open_voting_replica(&self.repository).await?;
+        replicas.open_voting_replica(&repository).await?;
         Ok(receipts)
     }
 }
@@ -63,32 +97,77 @@ impl Rpc for FindReceipts {
 impl Repository {
     /// Finds the receipt of `digest` if a transaction that had committed before the call has evicted it.
     pub(crate) async fn find_archived_receipt(&self, digest: RequestDigest) -> Result<Option<Receipt>> {
-        Ok(self.search_majority(FindReceipt { repository: self.handle.id.clone(), digest }, 1).await?.pop())
+        let receipts = match self.repositories.context.has_version(ClusterVersion::V7) {
+            true => self.find_archived_receipts(vec![digest]).await?,
+            false => self.search_majority(FindReceipt { repository: self.handle.id.clone(), digest }).await?,
+        };
+        Ok(receipts.first().copied())
     }
 
-    /// Like [`Self::find_archived_receipt`], for each of `digests`. The result has no order, and may have duplicates.
+    /// Like [`Self::find_archived_receipt`], for each of `digests`. The newest receipt of a digest precedes its others.
     pub(crate) async fn find_archived_receipts(&self, digests: Vec<RequestDigest>) -> Result<Vec<Receipt>> {
-        let digest_count = digests.len();
-        self.search_majority(FindReceipts { repository: self.handle.id.clone(), digests }, digest_count).await
+        let request = FindReceipts { repository: self.handle.id.clone(), digests };
+        match self.repositories.context.has_version(ClusterVersion::V8) {
+            true => self.search_majority(FindVersionedReceipts(request)).await,
+            false => self.search_majority(request).await,
+        }
     }
 
-    /// Collects the responses of a majority, or up to the first that has all `digest_count` receipts.
-    async fn search_majority<R>(&self, request: R, digest_count: usize) -> Result<Vec<Receipt>>
+    /// Returns the receipts in the responses of a majority, newest first. Their times order those without a version.
+    async fn search_majority<R>(&self, request: R) -> Result<Vec<Receipt>>
     where
-        R: Rpc<Service = Repositories, Response: IntoIterator<Item = Receipt>> + Clone + Sync,
+        R: Rpc<Service = Repositories, Response: IntoIterator<Item: Into<VersionedReceipt>>> + Clone + Sync,
     {
-        let (repositories, mut receipts) = (&self.repositories, Vec::new());
+        let (repositories, mut receipts) = (&self.repositories, Vec::<VersionedReceipt>::new());
         let mut responses = std::pin::pin!(repositories.call_all_voters(self.handle.id.group, request));
         for _ in 0..QUORUM_SIZE {
-            let previous_count = receipts.len();
-            receipts.extend(responses.next().await.ok_or_else(|| {
+            let response = responses.next().await.ok_or_else(|| {
                 let cause = format!("fewer than {QUORUM_SIZE} replicas searched their receipts");
                 repositories.context.build_no_quorum_error(cause)
-            })?);
-            if receipts.len() - previous_count == digest_count {
-                break;
-            }
+            })?;
+            receipts.extend(response.into_iter().map(Into::into));
         }
-        Ok(receipts)
+        receipts.sort_by_key(|found| Reverse((found.version, found.receipt.time)));
+        Ok(receipts.into_iter().map(|found| found.receipt).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, SystemTime};
+
+    use refquorum_storage::StateBatch;
+    use refquorum_types::ObjectFormat;
+
+    use super::*;
+    use crate::encoding::encode_value;
+    use crate::retention::tests::wait_for_all_voters;
+    use crate::tables::receipt_archive::ArchivePosition;
+    use crate::tables::registers::receipts::ReceiptKind;
+    use crate::test_node::TestNode;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn finds_the_receipt_of_the_latest_execution() {
+        let nodes = TestNode::start_cluster().await;
+        let replicas = TestNode::create_repository(&nodes).await;
+        wait_for_all_voters(&replicas).await;
+        let (digest, now) = (RequestDigest::from_bytes(b""), SystemTime::now());
+        // The clocks were set back between the executions.
+        let build_receipt = |version: u64| {
+            let (oid, time) = (ObjectFormat::Sha1.to_hash_kind().null(), now - Duration::from_secs(version));
+            Receipt { digest, oid, tree: oid, time, max_parent_time: None, kind: ReceiptKind::Update }
+        };
+        for (node, versions) in nodes.iter().zip([&[1_u64][..], &[1], &[1, 2], &[1, 2], &[1, 2]]) {
+            let (storage, mut batch) = (&node.cluster.context.storage, StateBatch::new());
+            for &version in versions {
+                let key = [&build_index_prefix(digest)[..], &version.to_be_bytes()].concat();
+                let entry = (ArchivePosition { register_hash: 0, version }, build_receipt(version));
+                batch.put_key(&key, &encode_value(&entry));
+            }
+            storage.wait_until_indexed(storage.append_batch(replicas[0].get_id(), batch)).await;
+        }
+        for replica in &replicas {
+            assert_eq!(replica.find_archived_receipt(digest).await.unwrap(), Some(build_receipt(2)));
+        }
     }
 }
