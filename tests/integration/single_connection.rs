@@ -29,6 +29,22 @@ fn git_pushes_on_one_connection() {
 }
 
 #[test]
+fn advertisement_announces_the_idle_timeout_of_its_connection() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    let url = format!("{}/{}.git", cluster.get_node(EAST_1).url, remote.name);
+    for (token, expected) in [
+        (&issue_token(&remote).token, [Some("keep-alive"), Some("timeout=60")]),
+        (&remote.token, [Some("close"), None]),
+    ] {
+        let request = create_agent(None).unwrap().get(format!("{url}/info/refs?service=git-receive-pack"));
+        let response = request.header("Authorization", format!("Bearer {token}")).call().unwrap();
+        let get_header = |name| response.headers().get(name).map(|value| value.to_str().unwrap());
+        assert_eq!(["connection", "keep-alive"].map(get_header), expected);
+    }
+}
+
+#[test]
 fn git_reports_no_rejection_of_a_push_whose_response_is_lost() {
     let cluster = TestCluster::get_shared();
     let address = cluster.get_node(EAST_1).url.trim_start_matches("http://").parse().unwrap();

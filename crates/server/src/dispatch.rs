@@ -95,7 +95,7 @@ pub(crate) async fn handle_request(
     }
     if let Origin::Client(connection) = origin {
         if let Some(route) = known_route {
-            push_connection::close_before_push(connection, route, &mut response);
+            push_connection::set_keep_alive_before_push(server, connection, route, &mut response);
         }
         connection.finish_request();
         response.headers_mut().insert(REQUEST_ID_HEADER, request_id.to_header_value());

@@ -3,9 +3,9 @@
 //! By default, each response that precedes a push closes its connection, so libcurl resends nothing. The push of a
 //! `single_connection` token instead needs a permission that only the connection of its advertisement has.
 
-use http::StatusCode;
-use http::header::AUTHORIZATION;
+use http::header::{AUTHORIZATION, CONNECTION};
 use http::request::Parts;
+use http::{HeaderValue, StatusCode};
 use refquorum_cluster::Error as ClusterError;
 
 use crate::audit_log::annotate_request;
@@ -27,8 +27,13 @@ pub(crate) fn grant_push_permission(origin: Origin<'_>, route: Route<'_>, claims
     }
 }
 
-/// Closes `connection` if Git follows `response` with a push that needs no permission.
-pub(crate) fn close_before_push(connection: &ConnectionState, route: Route<'_>, response: &mut Response) {
+/// If Git follows `response` with a push, closes `connection`, unless that has the permission for the push.
+pub(crate) fn set_keep_alive_before_push(
+    server: &Server,
+    connection: &ConnectionState,
+    route: Route<'_>,
+    response: &mut Response,
+) {
     let precedes_push = match route {
         Route::Repository(_, RepositoryRoute::PushDiscovery) if response.status().is_success() => true,
         Route::Repository(_, RepositoryRoute::PushDiscovery) => {
@@ -37,9 +42,17 @@ pub(crate) fn close_before_push(connection: &ConnectionState, route: Route<'_>, 
         Route::Push(_) => response.status() == StatusCode::UNAUTHORIZED,
         _ => false,
     };
-    if precedes_push && connection.push_permission.lock().is_none() {
-        disable_keep_alive(response);
+    if !precedes_push {
+        return;
     }
+    if connection.push_permission.lock().is_none() {
+        return disable_keep_alive(response);
+    }
+    // Without both headers, the JDK discards an idle connection after 5 s.
+    let parameter = format!("timeout={}", server.get_limits().slow_client_timeout.as_secs());
+    let headers = response.headers_mut();
+    headers.entry(CONNECTION).or_insert(HeaderValue::from_static("keep-alive"));
+    headers.insert("keep-alive", HeaderValue::try_from(parameter).expect("the parameter is visible ASCII"));
 }
 
 /// Must precede every other check of a request, whose failure would deny the effect of an earlier copy.
