@@ -1,7 +1,7 @@
 //! Overlap queries on maps keyed by name.
 
 use std::collections::btree_map::{BTreeMap, Entry, Range};
-use std::ops::Bound;
+use std::ops::{self, Bound};
 
 use refquorum_types::{RefName, iterate_ancestors};
 use smallvec::SmallVec;
@@ -186,9 +186,21 @@ impl<K: Copy + Ord> NameIndex<K> {
 
     /// Iterates over the keys whose names start with `prefix` or are a directory prefix of it.
     pub fn iterate_prefix<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = K> {
-        let matches =
-            self.0.iterate_from(prefix).take_while(move |(name, _)| name.as_str().starts_with(prefix));
-        let ancestors = iterate_ancestors(prefix).filter_map(|name| self.0.get_key_value(name));
+        self.iterate_while(prefix, move |name| name.starts_with(prefix))
+    }
+
+    /// Iterates over the keys whose names are in `range` or are a directory prefix of its start.
+    pub fn iterate_range<'a>(&'a self, range: &'a ops::Range<String>) -> impl Iterator<Item = K> {
+        self.iterate_while(&range.start, |name| name < range.end.as_str())
+    }
+
+    fn iterate_while<'a>(
+        &'a self,
+        start: &'a str,
+        is_match: impl Fn(&str) -> bool,
+    ) -> impl Iterator<Item = K> {
+        let matches = self.0.iterate_from(start).take_while(move |(name, _)| is_match(name.as_str()));
+        let ancestors = iterate_ancestors(start).filter_map(|name| self.0.get_key_value(name));
         ancestors.chain(matches).flat_map(|(_, keys)| keys).copied()
     }
 }

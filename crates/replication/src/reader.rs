@@ -1,6 +1,7 @@
 //! The reader role: barriers, and reads that wait for what a barrier revealed.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ pub enum Selector {
     Name(RefName),
     /// Every name that starts with these bytes, and the directories above them. Empty selects all names.
     Prefix(Arc<str>),
+    /// Every name in this range of the byte order, and the directories above its start.
+    Range(Arc<Range<String>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -341,6 +344,11 @@ impl<H: Host> Replica<H> {
                             .find_registers(iterate_ancestors(prefix))
                             .chain(missing.iterate_prefix(prefix)),
                     ),
+                    Selector::Range(range) => Box::new(
+                        missing
+                            .find_registers(iterate_ancestors(&range.start))
+                            .chain(missing.iterate_range(range)),
+                    ),
                 };
                 versions
                     .extend(selected.take(limit).map(|(name, register)| (name.clone(), register.version)));
@@ -363,6 +371,7 @@ impl<H: Host> Replica<H> {
             match selector {
                 Selector::Name(name) => ids.extend(self.pending.ids_by_name.find_overlapping([name])),
                 Selector::Prefix(prefix) => ids.extend(self.pending.ids_by_name.iterate_prefix(prefix)),
+                Selector::Range(range) => ids.extend(self.pending.ids_by_name.iterate_range(range)),
             }
         }
         ids.sort_unstable();

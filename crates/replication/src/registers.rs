@@ -1,6 +1,6 @@
 //! An immutable, cheaply cloned map of versioned registers.
 
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -93,6 +93,15 @@ impl Registers {
         })
     }
 
+    /// Returns when this node last changed the register that gives `name` its version.
+    pub fn find_change_sequence(&self, name: &str) -> Option<Sequence> {
+        let find_ancestor = || {
+            let ancestors = iterate_ancestors(name).filter_map(|ancestor| self.0.get(ancestor));
+            ancestors.max_by_key(|stored| (stored.register.version, stored.sequence))
+        };
+        self.0.get(name).or_else(find_ancestor).map(|stored| stored.sequence)
+    }
+
     /// Returns the number of registers, including tombstones.
     pub fn count_registers(&self) -> usize {
         self.0.len()
@@ -108,6 +117,14 @@ impl Registers {
         prefix: &'a str,
     ) -> impl Iterator<Item = (&'a RefName, &'a Register)> {
         self.iterate_from(prefix).take_while(move |(name, _)| name.as_str().starts_with(prefix))
+    }
+
+    /// Iterates in byte order over the registers whose names are in `range`, including tombstones.
+    pub fn iterate_range<'a>(
+        &'a self,
+        range: &'a Range<String>,
+    ) -> impl Iterator<Item = (&'a RefName, &'a Register)> {
+        self.iterate_from(&range.start).take_while(|(name, _)| name.as_str() < range.end.as_str())
     }
 
     /// Iterates in byte order over the registers whose names are at least `start`.

@@ -249,6 +249,9 @@ impl Checker {
             for (name_index, name) in NAMES.into_iter().enumerate() {
                 let is_selected = match &selector {
                     Selector::Name(selected) => are_overlapping(name, selected.as_str()),
+                    Selector::Range(range) => {
+                        range.contains(&name.to_owned()) || range.start.starts_with(&format!("{name}/"))
+                    }
                     Selector::Prefix(prefix) => {
                         name.starts_with(&**prefix) || prefix.starts_with(&format!("{name}/"))
                     }

@@ -197,7 +197,11 @@ impl Simulation {
             }
             Request::PrefixRead => {
                 let prefix = &name[..self.random.random_range(0..=name.len())];
-                self.start_read(node, Selector::Prefix(prefix.into()), waits_while_lagging);
+                let selector = match prefix.len() % 2 {
+                    0 => Selector::Prefix(prefix.into()),
+                    _ => Selector::Range((prefix.into()..format!("{name}0")).into()),
+                };
+                self.start_read(node, selector, waits_while_lagging);
             }
             Request::SpeculativeHold => self.hold_ballot(node, name, Priority::Speculative),
             Request::ReservedHold => self.hold_ballot(node, name, Priority::Reserved),

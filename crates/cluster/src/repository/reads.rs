@@ -258,6 +258,7 @@ impl Repository {
         // Each remaining selector covers the root register.
         selectors.retain(|selector| match selector {
             Selector::Name(name) => ROOT_NAME.covers_name(name.as_str()),
+            Selector::Range(range) => range.start.starts_with("refs/"),
             Selector::Prefix(prefix) => prefix.starts_with("refs/") || "refs".starts_with(&**prefix),
         });
         if selectors.is_empty() {

@@ -122,6 +122,9 @@ impl Repository {
                 Selector::Name(name) => {
                     oids.extend(registers.get_register(name.as_str()).and_then(Register::get_oid))
                 }
+                Selector::Range(range) => {
+                    oids.extend(registers.iterate_range(range).filter_map(|(_, register)| register.get_oid()))
+                }
                 Selector::Prefix(prefix) => oids
                     .extend(registers.iterate_prefix(prefix).filter_map(|(_, register)| register.get_oid())),
             }
