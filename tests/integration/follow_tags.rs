@@ -104,6 +104,24 @@ fn advertises_the_shared_branches_but_not_those_of_many_agents() {
 }
 
 #[test]
+fn distant_replica_advertises_a_new_shared_branch() {
+    let cluster = TestCluster::start_private(&["--far-rtt", "300ms"]);
+    let remote = cluster.create_remote();
+    let oid = push_release(&remote, 0).resolve_revision("main");
+    let names: Vec<_> = (0..70).map(|index| format!("refs/heads/agents/{index}")).collect();
+    let updates: Vec<_> = names.iter().map(|name| (name.as_str(), None, Some(oid.as_str()))).collect();
+    remote.update_refs(EAST_1, &updates).expect_status(200);
+    remote.wait_until_converged(EAST_1);
+    let agent = remote.issue_token(&["refs/heads/agents/own"], 600);
+    for name in ["refs/heads/agents-old", "refs/heads/agents0", "refs/heads/stable/1.0"] {
+        remote.update_refs(EAST_1, &[(name, None, Some(&oid))]).expect_status(200);
+        let advertisement = agent.read_push_advertisement(FAR_1);
+        assert_contains(&advertisement, name);
+        assert!(!advertisement.contains("refs/heads/agents/"), "advertisement={advertisement}");
+    }
+}
+
+#[test]
 fn sends_no_stored_malformed_tag_again() {
     let (cluster, local) = (TestCluster::get_shared(), GitRepository::create_empty());
     let oid = local.commit_file("file", "base");

@@ -1,5 +1,7 @@
 //! Discovery: `GET info/refs`.
 
+use std::ops::Range;
+
 use http::HeaderValue;
 use refquorum_cluster::{RefSnapshot, Repository, Selector};
 use refquorum_git::pkt_line::encode_flush;
@@ -53,33 +55,52 @@ pub(crate) async fn advertise_fetch(call: &Call<'_>, repository: &Repository) ->
     Ok(writer.finish_response(FETCH_TYPE))
 }
 
-/// Selects the branches that `git push --all` must find in the advertisement, or it would try to create them. It omits the
-/// large directories under `refs/heads/`, such as that of all agents, so the result has a bounded size.
-fn select_shared_branches(refs: &RefSnapshot) -> Vec<RefPattern> {
+/// Returns the first name after all in the directory `prefix`. `0` is the byte after `/`.
+fn build_directory_end(prefix: &str) -> String {
+    format!("{}0", prefix.trim_end_matches('/'))
+}
+
+/// Iterates over the branches and the directories in `range` that are directly under `refs/heads/`.
+fn iterate_branch_patterns(refs: &RefSnapshot, range: Range<String>) -> impl Iterator<Item = RefPattern> {
+    let Range { mut start, end } = range;
+    std::iter::from_fn(move || {
+        let (name, _) = refs.iterate_from(&start).next().filter(|(name, _)| name.as_str() < end.as_str())?;
+        let Some((directory, _)) = name.as_str()[BRANCH_PREFIX.len()..].split_once('/') else {
+            start = format!("{name}\0");
+            return Some(RefPattern::Name(name.clone()));
+        };
+        let prefix = format!("{BRANCH_PREFIX}{directory}/");
+        start = build_directory_end(&prefix);
+        Some(RefPattern::Prefix(prefix.into()))
+    })
+}
+
+/// Selects the ranges of the branches that `git push --all` must find in the advertisement, or it would try to create them.
+/// They omit the large directories under `refs/heads/`, such as that of all agents. `refs` may be outdated, so only a read
+/// of the ranges has their names.
+fn select_shared_ranges(refs: &RefSnapshot) -> Vec<Range<String>> {
     let count_refs = |prefix: &str| refs.iterate_prefix(prefix).take(MAX_DIRECTORY_REF_COUNT + 1).count();
-    if count_refs(BRANCH_PREFIX) <= MAX_DIRECTORY_REF_COUNT {
-        return vec![RefPattern::Prefix(BRANCH_PREFIX.into())];
-    }
-    let (mut patterns, mut start, mut visited_count) = (Vec::new(), BRANCH_PREFIX.to_owned(), 0);
-    while let Some((name, _)) = refs.iterate_from(&start).next()
-        && let Some(short_name) = name.as_str().strip_prefix(BRANCH_PREFIX)
-    {
-        if let Some((directory, _)) = short_name.split_once('/') {
-            let prefix = format!("{BRANCH_PREFIX}{directory}/");
+    let mut last_range = BRANCH_PREFIX.to_owned()..build_directory_end(BRANCH_PREFIX);
+    let (mut ranges, mut visited_count) = (Vec::new(), 0);
+    for pattern in iterate_branch_patterns(refs, last_range.clone()) {
+        if let RefPattern::Prefix(prefix) = pattern {
             let ref_count = count_refs(&prefix);
-            patterns
-                .extend((ref_count <= MAX_DIRECTORY_REF_COUNT).then(|| RefPattern::Prefix(prefix.into())));
-            // `0` is the byte after `/`.
-            (start, visited_count) = (format!("{BRANCH_PREFIX}{directory}0"), visited_count + ref_count);
+            if ref_count > MAX_DIRECTORY_REF_COUNT {
+                ranges.push(
+                    std::mem::replace(&mut last_range.start, build_directory_end(&prefix))
+                        ..prefix.to_string(),
+                );
+            }
+            visited_count += ref_count;
         } else {
-            patterns.push(RefPattern::Name(name.clone()));
-            (start, visited_count) = (format!("{name}\0"), visited_count + 1);
+            visited_count += 1;
         }
         if visited_count > MAX_VISITED_BRANCH_COUNT {
             return Vec::new();
         }
     }
-    patterns
+    ranges.push(last_range);
+    ranges
 }
 
 /// Lists the refs that the token may write, the tags, the default branch and other shared branches, and `.have` lines for
@@ -87,22 +108,29 @@ fn select_shared_branches(refs: &RefSnapshot) -> Vec<RefPattern> {
 pub(crate) async fn advertise_push(call: &Call<'_>, repository: &Repository) -> Result<Response> {
     call.claims.check_push()?;
     let (write_scope, default_branch) = (call.claims.get_write_scope(), repository.get_default_branch());
-    let mut patterns = select_shared_branches(&repository.get_local_refs());
+    let shared_ranges = select_shared_ranges(&repository.get_local_refs());
     // With `--follow-tags` or `--tags`, Git tries to create each local tag that is not advertised.
-    patterns.extend([RefPattern::Prefix("refs/tags/".into()), RefPattern::Name(default_branch.clone())]);
+    let mut patterns =
+        vec![RefPattern::Prefix("refs/tags/".into()), RefPattern::Name(default_branch.clone())];
     patterns.extend_from_slice(write_scope.get_patterns());
-    let listed_scope = WriteScope::new(patterns);
-    let selectors = listed_scope.get_patterns().iter().map(|pattern| match pattern {
+    let selectors = patterns.iter().map(|pattern| match pattern {
         RefPattern::Name(name) => Selector::Name(name.clone()),
         RefPattern::Prefix(prefix) => Selector::Prefix(prefix.clone()),
     });
-    let selectors: Vec<_> = selectors.collect();
+    let range_selectors = shared_ranges.iter().map(|range| Selector::Range(range.clone().into()));
+    let selectors: Vec<_> = selectors.chain(range_selectors).collect();
     let ballot_scopes = write_scope.list_ballot_scopes();
     let (snapshot, ()) = tokio::join!(
         repository.read_refs_for_push(selectors, &ballot_scopes),
         copy_missing_tips(call.claims, repository)
     );
     let snapshot = &snapshot?;
+    match &shared_ranges[..] {
+        [_] => patterns.push(RefPattern::Prefix(BRANCH_PREFIX.into())),
+        _ => patterns
+            .extend(shared_ranges.into_iter().flat_map(|range| iterate_branch_patterns(snapshot, range))),
+    }
+    let listed_scope = WriteScope::new(patterns);
     repository.record_advertisement_time(call.credential);
     for name in write_scope.iterate_likely_refs(default_branch) {
         if let Some(target) = snapshot.get_ref(name.as_str()) {
