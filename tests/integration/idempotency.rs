@@ -429,6 +429,42 @@ fn resent_push_neither_commits_again_nor_is_rejected() {
 }
 
 #[test]
+fn resent_push_with_a_stale_ref_commits_no_other_ref() {
+    let (cluster, local) = (TestCluster::get_shared(), GitRepository::create_empty());
+    let (remote, oid) = (cluster.create_remote(), local.commit_file("file", "base"));
+    let (updates, pack) =
+        ([MAIN, BRANCH].map(|name| (name, None, Some(&*oid))), local.create_pack(&["main"]));
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    assert_contains(&remote.send_raw_push(EAST_1, "agent=git/2", &updates, &pack), "outcome unknown");
+    assert_eq!(remote.read_ref(EAST_1, BRANCH), None);
+}
+
+#[test]
+fn replica_that_missed_changes_tells_a_resent_push_from_a_new_one() {
+    let (cluster, local) = (TestCluster::start_private(&[]), GitRepository::create_empty());
+    let (remote, base) = (cluster.create_remote(), local.commit_file("file", "base"));
+    let [first, second] = ["first", "second"].map(|content| local.commit_file("file", content));
+    let creations = [MAIN, BRANCH].map(|name| format!("{base}:{name}"));
+    local.run_git(&["push", &remote.get_url(EAST_1), &creations[0], &creations[1]]);
+    remote.wait_until_converged(EAST_1);
+    cluster.kill_nodes(&[WEST_1]);
+    for (name, final_oid) in [(MAIN, &second), (BRANCH, &base)] {
+        for oid in [&first, final_oid] {
+            local.run_git(&["push", &remote.get_url(EAST_1), &format!("+{oid}:{name}")]);
+        }
+    }
+    cluster.restart_nodes(&[WEST_1]);
+    cluster.wait_until_settled(EAST_1);
+    remote.wait_until_converged(EAST_1);
+    let pack = local.create_pack(&["main"]);
+    let send_push =
+        |name| remote.send_raw_push(WEST_1, "agent=git/2", &[(name, Some(&*base), Some(&*first))], &pack);
+    remote.read_push_advertisement(WEST_1);
+    assert_contains(&send_push(BRANCH), &format!("ok {BRANCH}"));
+    assert_contains(&send_push(MAIN), "outcome unknown");
+}
+
+#[test]
 fn git_repeats_a_push_after_a_reset_of_several_refs() {
     let (cluster, local) = (TestCluster::get_shared(), GitRepository::create_empty());
     let remote = cluster.create_remote();

@@ -57,6 +57,7 @@ impl Update<'_> {
         let permit = confirmed.admit_update(self.size, self.compute_max_growth()).await?;
         self.check_scope_limit(confirmed).await?;
         while !self.commands.is_empty() {
+            self.check_stale_push().await?;
             let snapshot = confirmed.take_snapshot()?;
             self.enforce_policy(&snapshot.settings).await?;
             if self.commands.is_empty() {

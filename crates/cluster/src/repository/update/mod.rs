@@ -148,6 +148,8 @@ struct Update<'a> {
     commands: Vec<(usize, Command)>,
     /// See [`Repository::update_refs_and_registers`].
     local_guard: Option<Guard>,
+    /// The first command that is rejected as stale, until [`Self::check_stale_push`].
+    unchecked_stale_command: Option<Command>,
     /// The size of the transaction, which includes the registers in the directories of its names.
     size: usize,
     /// Set once a read has covered the names, which makes a failed check against the local refs final.
@@ -198,7 +200,6 @@ impl Repository {
         if let ([RefUpdate { name, .. }], [result, ..]) = (updates, &update.results[..]) {
             self.record_result(name, result);
         }
-        self.check_stale_push(writer, updates, &update.results).await?;
         Ok(update.results)
     }
 
@@ -241,9 +242,11 @@ impl Update<'_> {
         self.prepare_new_values(confirmed, pack, has_pack).await?;
         self.replicate_values().await?;
         self.commit_commands(confirmed).await?;
-        if !self.commands.is_empty() {
-            permits.record_commit();
+        if self.commands.is_empty() {
+            drop((permits, self.turn.take()));
+            return Box::pin(self.check_stale_push()).await;
         }
+        permits.record_commit();
         Ok(())
     }
 
@@ -326,6 +329,9 @@ impl Update<'_> {
             self.results.fill(Err(RefError::AtomicFailure));
         }
         for (index, error) in failures {
+            if matches!(error, RefError::Stale { .. }) && self.unchecked_stale_command.is_none() {
+                self.unchecked_stale_command = Some(self.commands[index].1.clone());
+            }
             self.results[self.commands[index].0] = Err(error);
         }
         self.commands.retain(|(index, _)| self.results[*index].is_ok());
