@@ -4,7 +4,8 @@
 - **Symptom:** Nothing showed that a repository was a fork, so its relatives kept serving a secret. No erasure named a restored fork.
 - **Cause:** The search followed only descendants, and an export did not record the sources.
 - **Fix:** An erasure searches for the origin, which is the first of the sources. `GET /REPO` and exports have it as `origin_id`, and a restore stores it as the only source of the repository that it creates. The new names are in fields of their own, because a program may purge each of `forks`.
+- **Failed attempt, found by a second tester:** A restored repository counted as a fork of its origin, so the purge of a deleted repository listed its restored successor in `forks`. A restore now stores the origin twice, which marks it as no fork.
 - **Rejected option:** A search of all repositories for the erased objects would also find copies by pushes, but a repeated erasure no longer knows those objects.
 - **Cost:** From cluster version 8 on, an erasure reads one register of every repository of the cluster, and needs a majority of every group. That is not measured.
-- **Limit:** The export of a fork by release 0.7.0 has no origin, and a restore into an existing repository keeps its origin.
-- **Tests:** `forks::erasure_names_the_forks_and_changes_none` and `erasure_names_restored_relatives_and_prints_commands_that_keep_live_repositories`.
+- **Limit:** The export of a fork by release 0.7.0 has no origin, and a restore into an existing repository keeps its origin (B632).
+- **Tests:** `forks::erasure_names_the_forks_and_changes_none`, `purge_lists_a_restored_repository_and_its_fork_only_as_relatives` and `erasure_names_restored_relatives_and_prints_commands_that_keep_live_repositories`.

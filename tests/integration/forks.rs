@@ -217,6 +217,27 @@ fn erasure_names_restored_relatives_and_prints_commands_that_keep_live_repositor
 }
 
 #[test]
+fn purge_lists_a_restored_repository_and_its_fork_only_as_relatives() {
+    let (cluster, directory) = (TestCluster::start_private(&[]), create_directory());
+    let (remote, path) = (cluster.create_remote(), directory.path().display());
+    remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "content"));
+    cluster.run_admin(&format!("repo export {path} {}", remote.name));
+    cluster.run_admin(&format!("repo delete {}", remote.name));
+    cluster.run_admin(&format!("repo restore {path}"));
+    let fork = create_fork(&remote, "fork", "HEAD");
+    let authorization = format!("Bearer {}", remote.token);
+    let headers = [("Authorization", &*authorization), ("Prefer", "return=representation")];
+    let path = format!("/api/v1/repos/{}?purge=true&deleted_only=true", remote.name);
+    let result = cluster.send_request(EAST_1, "DELETE", &path, &headers, b"").unwrap().expect_json(200);
+    assert_eq!(json!([result["forks"], result["relatives"]]), json!([[], [remote.name, fork.name]]));
+    let request = json!({"retention_seconds": 0, "erase": true});
+    assert_eq!(
+        remote.call_api(EAST_1, "POST", "/gc", &request).expect_json(200)["forks"],
+        json!([fork.name])
+    );
+}
+
+#[test]
 fn forks_are_complete_or_absent_and_share_files_after_kills_and_an_erased_disk() {
     let cluster = TestCluster::start_private(&["--sites=east=3,west=3,far=2", "--set=group_count=8"]);
     let (source, local) = (cluster.create_remote(), GitRepository::create_empty());

@@ -248,7 +248,7 @@ impl Repositories {
             is_fork: false,
         };
         if let Some(origin) = origin {
-            self.record_fork_sources(credential, &entry.repository, origin.into()).await?;
+            self.record_fork_sources(credential, &entry.repository, origin.repeat(2)).await?;
         }
         let record = RootRecord {
             entry,

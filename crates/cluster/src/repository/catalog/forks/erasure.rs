@@ -2,6 +2,7 @@
 //!
 //! The register of a repository's sources starts with its origin: the first repository from which it descends through
 //! forks and restores. A repository without that register is its own origin. Relatives have the same origin.
+//! A restore stores the origin twice, which no chain of forks does: the restored repository is not a fork of it.
 //!
 //! No replica stores an object of a fork before the register of its sources is committed, and the commit is pinned in
 //! the source meanwhile. An erasure waits for the pins of what it removes, so afterwards a majority shows that register.
@@ -114,6 +115,14 @@ pub(crate) fn find_origin(repository: &RepositoryId, sources: Option<&Bytes>) ->
     origin.or(find_serial(repository)).expect("only a Git repository has an origin")
 }
 
+/// Returns the repositories from which the one with the register `sources` descends through forks alone.
+fn get_forked_sources(sources: &[u8]) -> &[Serial] {
+    match sources.as_chunks().0 {
+        [origin, repetition, later @ ..] if origin == repetition => later,
+        serials => serials,
+    }
+}
+
 impl Repositories {
     async fn read_fork_sources(&self, repository: &RepositoryId) -> Result<Option<Bytes>> {
         let read = ReadRegister { repository: repository.clone(), name: FORK_SOURCES_NAME.clone() };
@@ -205,8 +214,8 @@ impl Repositories {
         let (mut creation_names, mut nameless_forks) =
             (self.find_creation_names(unchanged_ids).await?, Vec::new());
         for (root, sources) in roots {
-            let is_fork =
-                sources.is_some_and(|data| data.as_chunks().0.iter().any(|serial| serials.contains(serial)));
+            let is_fork = sources
+                .is_some_and(|data| get_forked_sources(&data).iter().any(|serial| serials.contains(serial)));
             let names = if is_fork { &mut relatives.forks } else { &mut relatives.others };
             match root.value {
                 Root::Recorded { record, .. } if record.state == RepositoryState::Live => {
