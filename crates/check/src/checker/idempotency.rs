@@ -49,7 +49,8 @@ fn reduce_attempts(
     let first_start =
         select_attempts(|response| matches!(response, Response::Rejected(..)) || response.is_indefinite())
             .map(|attempt| attempt.start)
-            .min();
+            .min()
+            .filter(|_| !matches!(request, Request::UpdateRefs(_)));
     for rejection in select_attempts(|response| matches!(response, Response::Rejected(..))) {
         if first_success.is_some_and(|success| success.end < rejection.start) {
             violations.push(Violation::from_operation(
@@ -58,7 +59,7 @@ fn reduce_attempts(
                 rejection,
             ));
         }
-        // A rejection is final, so an attempt can get the one of an earlier attempt.
+        // The rejection of a catalog request is final, so an attempt can get the one of an earlier attempt.
         operations.push(convert_attempt(rejection, first_start.unwrap_or(rejection.start)));
     }
     operations
