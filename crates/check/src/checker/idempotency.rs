@@ -49,8 +49,7 @@ fn reduce_attempts(
     let first_start =
         select_attempts(|response| matches!(response, Response::Rejected(..)) || response.is_indefinite())
             .map(|attempt| attempt.start)
-            .min()
-            .filter(|_| !matches!(request, Request::UpdateRefs(_)));
+            .min();
     for rejection in select_attempts(|response| matches!(response, Response::Rejected(..))) {
         if first_success.is_some_and(|success| success.end < rejection.start) {
             violations.push(Violation::from_operation(
@@ -60,7 +59,8 @@ fn reduce_attempts(
             ));
         }
         // The rejection of a catalog request is final, so an attempt can get the one of an earlier attempt.
-        operations.push(convert_attempt(rejection, first_start.unwrap_or(rejection.start)));
+        let start = first_start.filter(|_| !matches!(request, Request::UpdateRefs(_)));
+        operations.push(convert_attempt(rejection, start.unwrap_or(rejection.start)));
     }
     operations
 }
