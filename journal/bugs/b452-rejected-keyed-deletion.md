@@ -7,6 +7,7 @@
 - **Rejected options:** One write of the rejection misses an attempt that has already read the register. A rewrite of the root would fail that attempt, but changes `settings_version`, so rejected conditional changes would fail each other.
 - **Failed attempt:** With three reads between the entry and the root of every rename, five duplicates failed each other for 90 s.
 - **Cost:** Two swaps and one more evaluation per rejected keyed request, and a register for 24 hours or until the next keyed request of the name. One more read per keyed rename to a name without an entry. Cluster version 8.
-- **Limit:** The rejection of a keyed ref write still leaves no receipt (B631). Only a keyed request of the same name deletes an expired rejection, so that of a name which is never used again stays, and a listing of the repositories reads it.
+- **Limit:** The rejection of a keyed ref write still leaves no receipt. Only a keyed request of the same name deletes an expired rejection, so that of a name which is never used again stays, and a listing of the repositories reads it.
+- **Options for the limit, none tried:** A receipt of the rejection in the register of the ref would fail the delayed attempt. But each loser of a race would then write that register, fail the transaction of the next winner, and evict the receipts of committed requests.
 - **Simulation:** `sequences::catalog_duplicates` fails without the final rejection, with one write of it, without the deletion of a proposal, and without the publication of a receipt. It does not reach the second read of a rename, which the suspended rename below tests.
 - **Tests:** `idempotency::rejection_of_a_catalog_request_is_final_for_its_key`; in `catalog::receipts::tests`, `suspended_rename_has_no_effect_after_the_rejection_of_a_duplicate` and `result_replaces_the_proposal_of_an_interrupted_rejection`.

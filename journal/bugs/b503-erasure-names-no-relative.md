@@ -7,5 +7,6 @@
 - **Failed attempt, found by a second tester:** A restored repository counted as a fork of its origin, so the purge of a deleted repository listed its restored successor in `forks`. A restore now stores the origin twice, which marks it as no fork.
 - **Rejected option:** A search of all repositories for the erased objects would also find copies by pushes, but a repeated erasure no longer knows those objects.
 - **Cost:** From cluster version 8 on, an erasure reads one register of every repository of the cluster, and needs a majority of every group. That is not measured.
-- **Limit:** The export of a fork by release 0.7.0 has no origin, and a restore into an existing repository keeps its origin (B632).
+- **Limit:** The export of a fork by release 0.7.0 has no origin, and a restore into an existing repository keeps its origin.
+- **Options for the limit, none tried:** A restore could add a second origin to an existing repository, and an erasure would search for all origins. For an export of 0.7.0, only a search of all repositories for the erased objects can find the fork.
 - **Tests:** `forks::erasure_names_the_forks_and_changes_none`, `purge_lists_a_restored_repository_and_its_fork_only_as_relatives` and `erasure_names_restored_relatives_and_prints_commands_that_keep_live_repositories`.
