@@ -9,3 +9,13 @@
 - **Rejected options, none measured:** A plan in a temporary file would still give a pack whose scrub, collection and repair take unbounded memory. A flag in the manifest would have to wait for `cluster upgrade`.
 - **Cost:** A restart between two partial segments demotes them, and their objects are packed again. The list of unpacked commits still grows with their number, and a large pack that an earlier release has written stays whole.
 - **Tests:** `refquorum-storage`, `packs::divides_a_large_commit_into_packs_that_are_closed_under_links`; `refquorum-git`, `packed::commit_walk::tests`.
+
+## Regression: partial segments used up the free space
+
+- **Finder:** an independent tester (a model), before the release.
+- **Symptom:** A commit that did not fit twice took the free space from 116 to 42 MiB, and pushes to another repository were refused.
+- **Cause:** The space check covered one partial segment, although the old file stays until the last. Each further attempt demoted them, and copied their objects again.
+- **Fix:** The first part of a divided commit or batch needs the space of all parts. If the size of everything outside the segments does not fit, a traversal with the marks of a collection measures the commit.
+- **Rejected options, none measured:** That upper bound alone would let large branch packs postpone a commit that fits.
+- **Cost:** One more traversal per attempt on such a disk. If other writes take the space between two parts, the written ones are still demoted.
+- **Tests:** `packs::divides_a_large_commit_only_if_all_of_its_packs_fit`. The first fix had also weakened `check_segments` to sums over several segments. It checks each one again, and a partial one must be full, closed under links, and followed by a real tip.

@@ -7,3 +7,15 @@
 - **Rejected options, none measured:** A verification only while three replicas vote needs knowledge that no voter has. A verification of each link of a new tree reads every file of a directory for each push to it. A verification of the closure costs each push a traversal. Unchanged entries, and those within a moved directory, therefore remain with the scrub.
 - **Cost:** Not timed. Each replica reads the chains of the bases of a push, typically those of the trees on its paths. A small push keeps its two round trips, unless it relies on more than 32 MiB; it is then replicated before its transaction, so that no reader waits for the verification.
 - **Tests:** `damaged_duplicates::vote_follows_the_repair_of_a_delta_base` and the three tests of a moved file; `refquorum-storage`, `duplicates::insertion_records_damage_in_the_chain_of_a_delta_base`.
+
+## Still open
+
+An independent tester (a model) lost an acknowledged value with this fix, as in release 0.7.0 (P1, P3). Two replicas are down, a blob has undetected damage on a third, and the disks of
+the other two voters are then lost. The push renames the blob's directory, adds another file to that directory, or creates a tag without a pack. None of these reads the blob.
+
+Options, none measured:
+
+- Each voter verifies the closure of the new value. Only this covers all three cases, and it costs each push a read of the repository.
+- The coordinator requests that verification only if it gets fewer than five votes. A small push then stays cheap while all replicas run, but needs a new message and a third round trip otherwise.
+- A node scrubs the objects first that fewer than five replicas have. This shortens the exposure without ending it.
+- Verifying the entries of each changed or moved directory covers two of the cases, but neither a tag nor a blob elsewhere in the tree.

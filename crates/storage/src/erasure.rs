@@ -39,8 +39,11 @@ impl Storage {
         let (mut deadline, mut delay) = (None::<Instant>, FIRST_PIN_DELAY);
         let mut collect_remaining = || {
             while !remaining.is_empty() {
+                // The repaired copy of an unreachable object stays until its pack is rewritten.
+                let repair_result = store.repair_damaged_packs();
                 let remaining_time = deadline.map_or(pin_timeout, |deadline| deadline - Instant::now());
                 if remaining_time.is_zero() {
+                    repair_result?;
                     let count = remaining.len();
                     return Err(io::Error::other(format!(
                         "requests still use {count} unreachable objects after {pin_timeout:?}"

@@ -77,6 +77,12 @@ impl DiskSpace {
         self.available_bytes >= self.get_required_bytes(space_use).saturating_add(byte_count)
     }
 
+    /// Returns a use whose writes may take from the reserve, but stop no updates or votes that this space admits.
+    pub(crate) fn find_next_update_limit(&self) -> SpaceUse {
+        let mut limits = [SpaceUse::RefUpdate, SpaceUse::ReplicatedRefUpdate].into_iter();
+        limits.find(|limit| self.has_room(0, *limit)).unwrap_or(SpaceUse::Maintenance)
+    }
+
     /// Like [`Self::has_room`]. The error kind is `StorageFull`.
     pub fn check_room(&self, byte_count: u64, space_use: SpaceUse) -> io::Result<()> {
         if self.has_room(byte_count, space_use) {

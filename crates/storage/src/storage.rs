@@ -304,7 +304,7 @@ impl Storage {
     }
 
     /// Runs [`Storage::collect_garbage`], and then compacts the data files that held the garbage, with a
-    /// lower threshold than the background compaction.
+    /// lower threshold than the background compaction. Fails if a shared pack keeps its garbage for lack of space.
     pub fn collect_and_compact_garbage<R: RootSource>(
         &self,
         repository: &RepositoryId,
@@ -312,7 +312,7 @@ impl Storage {
     ) -> io::Result<u64> {
         let result = self.open_objects(repository).collect_garbage(Urgency::Requested, get_roots)?;
         compact_listed_files(&self.engine, result.files)?;
-        Ok(result.removed_count)
+        result.postponement_cause.map_or(Ok(result.removed_count), Err)
     }
 
     /// Returns a pacer for a long maintenance task of the caller.

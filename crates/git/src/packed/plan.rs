@@ -218,6 +218,11 @@ impl UnpackedCommits {
         self.commits.len()
     }
 
+    /// Returns the first remaining commit that can end a segment. It is the tip that follows a partial segment.
+    pub fn find_next_tip(&self) -> Option<ObjectId> {
+        self.commits.iter().find(|(_, can_end_segment)| *can_end_segment).map(|(commit, _)| *commit)
+    }
+
     /// Removes the oldest commits until their objects reach `limit` and a segment can end. If none can before
     /// [`PackSize::get_max_object_count`], the segment is partial. `history` has the first `segment_count` segments and
     /// the results of earlier calls.

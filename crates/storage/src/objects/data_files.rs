@@ -167,6 +167,10 @@ impl DataFiles {
             .map(|metadata| metadata.ino())
     }
 
+    pub fn count_links(&self, file: u64) -> u64 {
+        fs::metadata(self.get_path(file)).map_or(1, |metadata| metadata.nlink())
+    }
+
     /// Replaces the immutable `file` by a copy, which has no other link. The caller keeps `file` from being deleted.
     /// `check_write` gets the length of each write, and can fail it.
     pub fn replace_inode(

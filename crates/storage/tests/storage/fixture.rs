@@ -68,6 +68,17 @@ impl Fixture {
         fixture
     }
 
+    /// Simulates a disk of 64 MiB, whose reserve is 8 MiB and whose watermark is 24 MiB. The result sets its free space.
+    pub fn simulate_free_space(&mut self) -> impl Fn(&Storage, u64) + use<> {
+        let available_bytes = Arc::new(std::sync::atomic::AtomicU64::new(64 << 20));
+        let (measured_bytes, ordering) = (available_bytes.clone(), std::sync::atomic::Ordering::SeqCst);
+        self.options.measure_space = Arc::new(move |_| Ok((measured_bytes.load(ordering), 64 << 20)));
+        move |storage, byte_count| {
+            available_bytes.store(byte_count, ordering);
+            wait_until("the space is measured", || storage.get_disk_space().available_bytes == byte_count);
+        }
+    }
+
     /// With `bypasses_log`, every pack goes straight to its data file, and otherwise none does.
     pub fn bypass_log_if(mut self, bypasses_log: bool) -> Self {
         self.options.max_logged_pack_bytes_per_second = if bypasses_log { 0 } else { u64::MAX };

@@ -1,20 +1,21 @@
 //! Segments that several repositories share by hard links.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use refquorum_git::{EntrySource, ObjectKind};
+use refquorum_git::{CacheKey, EntrySource, ObjectCache, ObjectKind, ObjectReader};
 use refquorum_storage::{ObjectStore, Storage};
 use refquorum_types::{GroupId, ObjectFormat, ObjectId, RefName, RepositoryId, RepositoryKey};
 
 use crate::fixture::*;
 use crate::model::*;
+
+const MIB: u64 = 1 << 20;
 
 fn build_fork_id(index: u8) -> RepositoryId {
     let key = RepositoryKey::Git { object_format: ObjectFormat::Sha1, serial: [100 + index; 12] };
@@ -179,17 +180,9 @@ fn links_a_segment_that_has_the_maximum_number_of_links() {
 
 #[test]
 fn rewrites_a_shared_segment_only_with_spare_disk_space() {
-    const MIB: u64 = 1 << 20;
     let (mut fixture, random) = (Fixture::with_small_packs(), &mut StdRng::seed_from_u64(1));
-    let available_bytes = Arc::new(AtomicU64::new(64 * MIB));
-    let measured_bytes = available_bytes.clone();
-    // The reserve is 8 MiB, and the watermark 24 MiB.
-    fixture.options.measure_space = Arc::new(move |_| Ok((measured_bytes.load(Ordering::SeqCst), 64 * MIB)));
+    let set_available_bytes = fixture.simulate_free_space();
     let storage = fixture.open_storage();
-    let set_available_bytes = |byte_count| {
-        available_bytes.store(byte_count, Ordering::SeqCst);
-        wait_until("the space is measured", || storage.get_disk_space().available_bytes == byte_count);
-    };
     let source = storage.open_objects(&REPOSITORY);
     let parent = Revision::default().push_commits(&source, 5, random);
     let main = parent.push_commits(&source, 1, random);
@@ -200,16 +193,18 @@ fn rewrites_a_shared_segment_only_with_spare_disk_space() {
     let (get_roots, [first, second]) = (|| Ok(vec![parent.get_oid()]), [0, 1].map(build_fork_id));
     let erase_garbage = |fork| storage.collect_all_garbage(fork, get_roots, Duration::from_secs(30));
 
-    set_available_bytes(7 * MIB);
-    assert_eq!(erase_garbage(&first).unwrap_err().kind(), std::io::ErrorKind::StorageFull);
-    set_available_bytes(20 * MIB);
+    set_available_bytes(&storage, 7 * MIB);
+    assert_eq!(erase_garbage(&first).unwrap_err().kind(), ErrorKind::StorageFull);
+    let error = storage.collect_and_compact_garbage(&first, get_roots).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::StorageFull);
+    set_available_bytes(&storage, 20 * MIB);
     assert_eq!(storage.collect_garbage(&first, get_roots).unwrap(), 0);
     assert_eq!(list_inodes(&fixture, &storage.open_objects(&first)), list_inodes(&fixture, &source));
     assert!(erase_garbage(&first).unwrap() > 0);
-    set_available_bytes(30 * MIB);
+    set_available_bytes(&storage, 30 * MIB);
     assert!(storage.collect_garbage(&second, get_roots).unwrap() > 0);
     // The source now has the last link.
-    set_available_bytes(3 * MIB);
+    set_available_bytes(&storage, 3 * MIB);
     assert!(storage.collect_garbage(&REPOSITORY, get_roots).unwrap() > 0);
     fixture.assert_healthy();
 }
@@ -234,4 +229,109 @@ fn scrub_finds_damaged_checksums_in_the_index_of_a_fork_after_the_repair_of_its_
     storage.scrub_all().unwrap_err();
     fork.repair_pack_indexes().unwrap();
     copy_commits(&fork).unwrap();
+}
+
+/// Packs a commit for each of `contents` into one segment, which fork 0 links. Returns the commits.
+fn share_segment(storage: &Storage, contents: &[Vec<u8>]) -> Vec<ObjectId> {
+    let (source, mut builder, mut commits) =
+        (storage.open_objects(&REPOSITORY), PackBuilder::default(), Vec::new());
+    for content in contents {
+        let blob = builder.add_blob(content);
+        let tree = builder.add_tree(&[blob], &[]);
+        let parent = commits.last().map_or(String::new(), |parent| format!("parent {parent}\n"));
+        let commit = format!("tree {tree}\n{parent}author A <a> 1 +0000\ncommitter A <a> 1 +0000\n\n");
+        commits.push(builder.add_object(ObjectKind::Commit, commit.as_bytes()));
+    }
+    source.insert_pack(builder.build_file_pack(storage)).unwrap();
+    let tip = commits[commits.len() - 1];
+    source.pack_objects(Some((get_branch(), tip))).unwrap();
+    assert_eq!(link_fork(storage, 0, tip), Some(tip));
+    commits
+}
+
+#[test]
+fn erases_a_shared_segment_that_is_mostly_garbage_on_a_full_disk() {
+    // Above the reserve, and within it.
+    for available_bytes in [8 * MIB + 100_000, 5 * MIB] {
+        let mut fixture = Fixture::with_small_packs();
+        let set_available_bytes = fixture.simulate_free_space();
+        let storage = fixture.open_storage();
+        let commits =
+            share_segment(&storage, &[100, 200, 1 << 20].map(|size| generate_bytes(size as u64, size)));
+        set_available_bytes(&storage, available_bytes);
+        for repository in [build_fork_id(0), REPOSITORY] {
+            let result =
+                storage.collect_all_garbage(&repository, || Ok(vec![commits[1]]), Duration::from_secs(30));
+            assert_eq!(result.unwrap(), 3);
+            assert_eq!(read_closure(&storage.open_objects(&repository), &commits[1..2]).len(), 6);
+        }
+        fixture.assert_healthy();
+    }
+}
+
+#[test]
+fn rewrite_of_a_shared_segment_leaves_the_space_of_ref_updates() {
+    let mut fixture = Fixture::with_small_packs();
+    let set_available_bytes = fixture.simulate_free_space();
+    let storage = fixture.open_storage();
+    let commits =
+        share_segment(&storage, &[100, 200_000, 1 << 20].map(|size| generate_bytes(size as u64, size)));
+    for limit in [7 * MIB, 4 * MIB] {
+        set_available_bytes(&storage, limit + 100_000);
+        let error = storage.collect_and_compact_garbage(&REPOSITORY, || Ok(vec![commits[1]])).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::StorageFull, "limit={limit}");
+    }
+}
+
+/// Damages the packed entry of `oid`, and stores its repaired copy.
+fn damage_packed_object(fixture: &Fixture, store: &ObjectStore, oid: ObjectId) {
+    let (cache, mut builder) = (ObjectCache::new(0), PackBuilder::default());
+    let read_object = || ObjectReader::new(store, &cache, CacheKey(0)).read_object(&oid);
+    let (entry, object) = (store.find_entry(&oid).unwrap().unwrap(), read_object().unwrap());
+    builder.add_object(object.kind, &object.data);
+    flip_byte(&fixture.get_path(&format!("data/{}", entry.file)), entry.offset + 5);
+    assert!(read_object().is_err());
+    assert_eq!(store.repair_pack(builder.build_pack()).unwrap(), 1);
+    assert!(store.has_damage());
+}
+
+#[test]
+fn repaired_copy_of_a_reachable_object_does_not_block_an_erasure() {
+    let mut fixture = Fixture::with_small_packs();
+    let set_available_bytes = fixture.simulate_free_space();
+    let storage = fixture.open_storage();
+    let (store, contents) =
+        (storage.open_objects(&REPOSITORY), [1, 2, 3].map(|seed| generate_bytes(seed, 1000)));
+    let commits = share_segment(&storage, &contents);
+    damage_packed_object(&fixture, &store, hash_blob(&contents[0]));
+    insert_blob(&store, b"secret");
+
+    set_available_bytes(&storage, 7 * MIB);
+    assert_eq!(store.run_due_packing(None).unwrap_err().kind(), ErrorKind::StorageFull);
+    let result = storage.collect_all_garbage(&REPOSITORY, || Ok(commits.clone()), Duration::from_secs(1));
+    assert_eq!(result.unwrap(), 1);
+    assert_eq!(read_closure(&store, &commits).len(), 9);
+
+    set_available_bytes(&storage, 20 * MIB);
+    store.run_due_packing(None).unwrap();
+    assert!(!store.has_damage());
+}
+
+#[test]
+fn erasure_repairs_a_shared_segment_to_remove_the_copy_of_an_unreachable_object() {
+    let mut fixture = Fixture::with_small_packs();
+    let set_available_bytes = fixture.simulate_free_space();
+    let storage = fixture.open_storage();
+    let (store, contents) =
+        (storage.open_objects(&REPOSITORY), [1, 2, 3].map(|seed| generate_bytes(seed, 1000)));
+    let commits = share_segment(&storage, &contents);
+    // This copy keeps all garbage of the segment.
+    damage_packed_object(&fixture, &store, commits[2]);
+    let erase_garbage = |timeout| storage.collect_all_garbage(&REPOSITORY, || Ok(vec![commits[1]]), timeout);
+
+    set_available_bytes(&storage, 7 * MIB);
+    assert_eq!(erase_garbage(Duration::from_millis(100)).unwrap_err().kind(), ErrorKind::StorageFull);
+    set_available_bytes(&storage, 20 * MIB);
+    erase_garbage(Duration::from_secs(30)).unwrap();
+    assert_eq!(store.find_entry(&hash_blob(&contents[2])).unwrap(), None);
 }

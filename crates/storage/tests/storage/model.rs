@@ -11,7 +11,7 @@ use refquorum_git::delta::create_delta;
 use refquorum_git::object::{FileMode, Signature, TreeEntry, encode_commit, encode_tree, visit_links};
 use refquorum_git::{
     CacheKey, EntrySource, Error, Limits, MAX_DELTA_DEPTH, ObjectCache, ObjectKind, ObjectReader, PackData,
-    PackWriter, hash_object, index_pack,
+    PackWriter, StoredEntry, hash_object, index_pack,
 };
 use refquorum_storage::{InsertError, ObjectStore, Pin};
 use refquorum_types::{ObjectFormat, ObjectId, RefName};
@@ -125,41 +125,56 @@ pub fn read_closure(store: &ObjectStore, roots: &[ObjectId]) -> BTreeMap<ObjectI
     kinds
 }
 
-/// Asserts that each segment, with the partial ones before it, has exactly what its tip adds. Returns the tips.
+/// The object count of each partial segment of `Fixture::with_small_packs`.
+const PARTIAL_SEGMENT_OBJECT_COUNT: usize = 150;
+
+/// Like [`check_segment_contents`], and asserts that the last segment is not partial.
 pub fn check_segments(store: &ObjectStore) -> Vec<ObjectId> {
+    let (tips, history) = (check_segment_contents(store), store.get_packed_history().unwrap());
+    assert_eq!(tips.last(), history.as_ref().map(|history| &history.get_segments().last().unwrap().tip));
+    tips
+}
+
+/// Asserts that each segment has exactly what its tip adds, or is partial: of the maximum size, and closed under
+/// links. Returns the tips of the former.
+fn check_segment_contents(store: &ObjectStore) -> Vec<ObjectId> {
     let Some(history) = store.get_packed_history().unwrap() else { return Vec::new() };
-    let (segments, mut older_oids, mut tips, mut start_index) =
-        (history.get_segments(), BTreeSet::new(), Vec::new(), 0);
-    for (index, segment) in segments.iter().enumerate() {
-        if store.find_entry(&segment.tip).unwrap().is_none() {
-            continue;
+    let (mut older_oids, mut tips) = (BTreeSet::new(), Vec::new());
+    for (index, segment) in history.get_segments().iter().enumerate() {
+        let mut kinds;
+        if store.find_entry(&segment.tip).unwrap().is_some() {
+            kinds = read_closure(store, &[segment.tip]);
+            assert!(older_oids.iter().all(|oid| kinds.remove(oid).is_some()), "index={index}");
+            tips.push(segment.tip);
+        } else {
+            let mut oids = Vec::new();
+            let mut add_entry = |entry: &StoredEntry| {
+                oids.push(entry.oid);
+                Ok(())
+            };
+            history.visit_entries(index, &mut add_entry).unwrap();
+            kinds = read_closure(store, &oids);
+            kinds.retain(|oid, _| !older_oids.contains(oid));
+            assert_eq!(kinds.len(), PARTIAL_SEGMENT_OBJECT_COUNT, "index={index}");
         }
-        let mut kinds = read_closure(store, &[segment.tip]);
-        assert!(older_oids.iter().all(|oid| kinds.remove(oid).is_some()), "index={index}");
         for kind in [ObjectKind::Commit, ObjectKind::Tree, ObjectKind::Blob, ObjectKind::Tag] {
             let expected_count = kinds.values().filter(|other| **other == kind).count() as u64;
-            let counts =
-                segments[start_index..=index].iter().map(|part| part.ranges.get_range(kind).object_count);
-            assert_eq!(counts.sum::<u64>(), expected_count, "index={index}, kind={kind}");
+            assert_eq!(
+                segment.ranges.get_range(kind).object_count,
+                expected_count,
+                "index={index}, kind={kind}"
+            );
         }
         for oid in kinds.into_keys() {
             let (actual_index, mut entry) = history.find_entry(&oid).unwrap().unwrap();
-            assert!(
-                (start_index..=index).contains(&actual_index) && entry.header.get_depth() <= MAX_DELTA_DEPTH
-            );
+            assert!(actual_index == index && entry.header.get_depth() <= MAX_DELTA_DEPTH);
             while let Some(delta) = entry.header.delta {
                 entry = history.find_entry(&delta.base).unwrap().unwrap().1;
                 assert!(entry.header.get_depth() < delta.depth);
             }
             older_oids.insert(oid);
         }
-        tips.push(segment.tip);
-        start_index = index + 1;
     }
-    assert!(
-        segments[start_index..].iter().all(|partial| partial.ranges.count_objects() >= 150),
-        "a tip is absent"
-    );
     tips
 }
 

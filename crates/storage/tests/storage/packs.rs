@@ -782,6 +782,8 @@ fn divides_a_large_commit_into_packs_that_are_closed_under_links() {
         let tips = offers.iter().filter_map(|offer| offer.get_tip()).filter(|tip| oids.contains_key(tip));
         assert_eq!(Vec::from_iter(tips), if is_default_branch { vec![first, tip] } else { Vec::new() });
 
+        check_segments(&store);
+
         let mut installed = Default::default();
         for offer in offers {
             let mut files = Vec::new();
@@ -797,6 +799,36 @@ fn divides_a_large_commit_into_packs_that_are_closed_under_links() {
         store.pack_objects(build_branch(first)).unwrap();
         storage.collect_garbage(&REPOSITORY, || Ok(vec![first])).unwrap();
         assert_eq!(count_objects(&storage), read_closure(&store, &[first]).len());
+        fixture.assert_healthy();
+    }
+}
+
+#[test]
+fn divides_a_large_commit_only_if_all_of_its_packs_fit() {
+    for is_default_branch in [true, false] {
+        let mut fixture = Fixture::with_small_packs();
+        let set_available_bytes = fixture.simulate_free_space();
+        let storage = fixture.open_storage();
+        let store = storage.open_objects(&REPOSITORY);
+        let tip = insert_large_commit(&store, None, 1);
+        let branch = is_default_branch.then_some((RefName::from_trusted("refs/heads/main"), tip));
+        index_all_records(&storage);
+        // Packing needs the reserve and twice the size of the copy.
+        let commit_bytes = storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes;
+        let required_bytes = (8 << 20) + 2 * commit_bytes;
+        set_available_bytes(&storage, required_bytes - 1);
+        let error = store.pack_objects(branch.clone()).unwrap_err();
+        assert_eq!((error.kind(), list_pack_files(&fixture).len()), (std::io::ErrorKind::StorageFull, 0));
+
+        if is_default_branch {
+            // An object that the commit does not reach needs no space.
+            insert_blob(&store, &generate_bytes(0, 100_000));
+        }
+        // The headers and indexes take less than the objects of this commit.
+        set_available_bytes(&storage, required_bytes + commit_bytes);
+        store.pack_objects(branch).unwrap();
+        assert!(list_pack_files(&fixture).len() > 1);
+        assert_eq!(check_segments(&store), Vec::from_iter(is_default_branch.then_some(tip)));
         fixture.assert_healthy();
     }
 }

@@ -37,6 +37,14 @@ impl ObjectStore {
     ) -> io::Result<()> {
         let (mut source, packs) = (MaintenanceSource::new(self, urgency), self.load_packs()?);
         source.packed_roots = Some(Mutex::default());
+        // The trace of the young tier stops at packed objects, so only this one can tell whether a root reaches the
+        // object of a repaired copy. It lists the unreachable ones again.
+        for oid in std::mem::take(&mut result.pinned_garbage) {
+            source.pace_step()?;
+            if source.find_packed_entry(&packs, &oid)?.is_none() {
+                result.pinned_garbage.insert(oid);
+            }
+        }
         let object_count = self.engine.index.get_object_usage(&self.repository)?.branch_packs.object_count;
         source.pacer = source.pacer.expire_after(object_count / PACED_GROWTH_DIVISOR);
         let mut start_index = 0;
@@ -64,10 +72,9 @@ impl ObjectStore {
         let marks = collection.reachable.get_marks();
         for pack_index in (marks.start_index..marks.end_index).rev() {
             let mut update = ManifestUpdate::begin_update(&source, SpaceUse::Maintenance)?;
-            let is_shared = update.account_for_links(update.manifest.packs[pack_index].data, urgency);
-            let removed_count = match collection.sweep_pack(pack_index, update) {
+            let removed_count = match collection.sweep_pack(pack_index, &mut update, urgency) {
                 // The garbage of this pack may link to that of older ones, so those stay too.
-                Err(error) if is_shared && error.kind() == io::ErrorKind::StorageFull => {
+                Err(error) if update.is_shared && error.kind() == io::ErrorKind::StorageFull => {
                     result.postponement_cause = Some(error);
                     break;
                 }
@@ -137,9 +144,15 @@ impl PackCollection<'_> {
     }
 
     /// Returns the number of removed objects.
-    fn sweep_pack(&mut self, pack_index: usize, mut update: ManifestUpdate<'_>) -> io::Result<u64> {
+    fn sweep_pack(
+        &mut self,
+        pack_index: usize,
+        update: &mut ManifestUpdate<'_>,
+        urgency: Urgency,
+    ) -> io::Result<u64> {
         self.revive_roots()?;
         let Some((mut plan, mut removed_count)) = self.plan_rewrite(pack_index)? else { return Ok(0) };
+        update.account_for_links(update.manifest.packs[pack_index].data, plan.get_size().byte_count, urgency);
         let was_segment = pack_index < update.manifest.count_segments();
         update.manifest.demote_segments(pack_index);
         let mut replaced = pack_index..pack_index + 1;

@@ -98,7 +98,8 @@ impl ObjectStore {
             let result = if update.manifest != update.packs.manifest {
                 update.commit_update()
             } else if let Some(pack_index) = pack_index {
-                update.account_for_links(update.manifest.packs[pack_index].index, Urgency::Requested);
+                let file = update.manifest.packs[pack_index].index;
+                update.account_for_links(file, file.length, Urgency::Requested);
                 rebuild_index(source, &mut update, pack_index).and_then(|()| update.commit_update())
             } else {
                 files.iter().for_each(|file| self.clear_damage(Damage::PackIndex(*file)));

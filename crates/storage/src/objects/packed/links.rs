@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::atomic::Ordering;
 
-use refquorum_git::packed::{PackSize, SegmentPlan, UnpackedCommits};
+use refquorum_git::packed::{PackSize, UnpackedCommits};
 use refquorum_types::{ObjectId, RefName};
 
 use super::MaintenanceSource;
@@ -55,10 +55,8 @@ impl ObjectStore {
         let _deletion_guard = self.engine.data_files.deletion_lock.lock_shared();
         self.check_intact()?;
         let Some((_, mut commits)) = list_commits()? else { return Ok(()) };
-        while let Some(SegmentPlan { tip, plan, .. }) =
-            plan_segment(&mut commits, &*self.load_packs()?, options.max_size)?
-        {
-            self.add_pack(source, plan, Some((branch.clone(), tip)))?;
+        while let Some(first) = plan_segment(&mut commits, &*self.load_packs()?, options.max_size)? {
+            self.add_segments(source, branch, first, &mut commits)?;
         }
         if self.load_packs()?.manifest.select_merge(options.max_size).is_some() {
             self.engine.packing_queue.request_complete_packing(&self.repository);

@@ -10,6 +10,7 @@ mod oversized_deltas;
 mod packing;
 mod repair;
 mod source;
+mod unpacked_size;
 mod writer;
 
 use std::io;

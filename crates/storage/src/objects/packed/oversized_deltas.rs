@@ -31,7 +31,8 @@ impl ObjectStore {
                 .count();
             if delta_count > 0 {
                 let (mut plan, tip) = (PackPlan::default(), update.manifest.packs[pack_index].tip);
-                update.account_for_links(update.manifest.packs[pack_index].data, Urgency::Requested);
+                let file = update.manifest.packs[pack_index].data;
+                update.account_for_links(file, file.length, Urgency::Requested);
                 entries().for_each(|entry| plan.add_entry(entry));
                 update.replace_packs(pack_index..pack_index + 1, plan, tip)?;
                 update.commit_update()?;

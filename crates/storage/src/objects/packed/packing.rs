@@ -13,6 +13,7 @@ use refquorum_types::{LogPosition, ObjectId, RefName, RepositoryId};
 
 use super::MaintenanceSource;
 use super::link_order::sort_topologically;
+use super::unpacked_size::measure_unpacked_bytes;
 use super::writer::{ManifestUpdate, update_locators};
 use crate::batch::to_unix_ms;
 use crate::objects::census::{Census, Marks};
@@ -150,27 +151,56 @@ impl ObjectStore {
                 Some((version, commits)) if version == self.load_packs()?.manifest.version => commits,
                 _ => self.list_unpacked_commits(source, tip)?,
             };
-            let mut plan_segment = || {
-                commits
-                    .plan_segment(&reader, &*self.load_packs()?, options.max_size)
-                    .map_err(convert_git_error)
-            };
-            let Some(first) = plan_segment()? else { break };
+            let first = commits.plan_segment(&reader, &*self.load_packs()?, options.max_size);
+            let Some(first) = first.map_err(convert_git_error)? else { break };
             if !is_forced && segment_count == 0 && !first.plan.get_size().reaches_limit(options.min_size) {
                 break;
             }
             // Compaction would copy the young entries that the next segment takes.
             deletion_guard.get_or_insert_with(|| self.engine.data_files.deletion_lock.lock_shared());
-            // A new listing would demote a partial segment, so the lock is held until a tip follows it.
-            let mut segment = Some(first);
-            while let Some(SegmentPlan { tip, plan, is_partial }) = segment {
-                self.add_pack(source, plan, Some((branch.clone(), tip)))?;
-                segment_count += 1;
-                segment = if is_partial { plan_segment()? } else { None };
-            }
+            segment_count += self.add_segments(source, &branch, first, &mut commits)?;
             listing = Some((self.load_packs()?.manifest.version, commits));
         }
         Ok(segment_count)
+    }
+
+    /// Adds `first`, and if it is partial the next segments of `commits` up to a real tip. Returns their count. The
+    /// caller holds `maintenance_lock`, because a new listing would demote a partial segment.
+    pub(super) fn add_segments(
+        &self,
+        source: &MaintenanceSource<'_>,
+        branch: &RefName,
+        first: SegmentPlan,
+        commits: &mut UnpackedCommits,
+    ) -> io::Result<usize> {
+        let mut total_bytes = 0;
+        if first.is_partial
+            && let Some(tip) = commits.find_next_tip()
+        {
+            // This upper bound saves the traversal on a disk with enough space.
+            let usage = self.engine.index.get_object_usage(&self.repository)?;
+            total_bytes = usage.stored_bytes + usage.branch_packs.byte_count;
+            if self.check_packing_space(total_bytes).is_err() {
+                total_bytes = measure_unpacked_bytes(source, tip)?;
+                self.check_packing_space(total_bytes)?;
+            }
+        }
+        let (mut segment, mut segment_count) = (Some(first), 0);
+        while let Some(SegmentPlan { tip, plan, is_partial }) = segment.take() {
+            self.add_pack(source, plan, Some((branch.clone(), tip)), total_bytes)?;
+            segment_count += 1;
+            if is_partial {
+                let (packs, limit) = (self.load_packs()?, self.engine.options.packing.max_size);
+                segment =
+                    commits.plan_segment(&source.get_reader(), &*packs, limit).map_err(convert_git_error)?;
+            }
+        }
+        Ok(segment_count)
+    }
+
+    /// Precedes the first pack of a divided commit or batch of `total_bytes`. Its old file stays until the last one.
+    fn check_packing_space(&self, total_bytes: u64) -> io::Result<()> {
+        self.engine.space.measure_now().check_room(total_bytes, choose_space_use(total_bytes))
     }
 
     /// Also demotes the segments whose tips `tip` does not reach.
@@ -207,6 +237,9 @@ impl ObjectStore {
             self.get_young_size()?.get_fraction(self.engine.options.packing.max_size).ceil().max(1.0);
         let batch_length = census.count_objects().div_ceil(pack_count as usize);
         let max_batch_length = self.engine.options.packing.max_size.get_max_object_count();
+        let min_deduplicated_bytes =
+            if self.has_packed_young_entries()? { 0 } else { MIN_DEDUPLICATED_BYTES };
+        let is_deduplicated = |entry: &StoredEntry| entry.header.compressed_size >= min_deduplicated_bytes;
         let mut batches = Vec::new();
         for batch in Garbage::from_marks(&excluded, &source.pacer)?.split_into_batches(
             &reader,
@@ -214,19 +247,32 @@ impl ObjectStore {
             batch_length,
         ) {
             if batch.len() as u64 <= max_batch_length {
-                batches.push(batch);
+                batches.push((batch, 0, false));
             } else {
+                let (packs, mut total_bytes) = (self.load_packs()?, 0);
+                for rank in &batch {
+                    source.pace_step()?;
+                    let entry = census.entries.read_entry(*rank as usize)?;
+                    if !is_deduplicated(&entry) || packs.find_oldest_entry(&entry.oid, usize::MAX)?.is_none()
+                    {
+                        total_bytes += entry.header.compressed_size;
+                    }
+                }
                 let ranks = sort_topologically(source, &census, batch)?;
-                let pack_length = self.engine.options.packing.max_size.object_count as usize;
-                batches.extend(ranks.chunks(pack_length).map(Vec::from));
+                let parts = ranks.chunks(self.engine.options.packing.max_size.object_count as usize);
+                batches
+                    .extend(parts.enumerate().map(|(index, part)| (part.to_vec(), total_bytes, index == 0)));
             }
         }
         census.check_lookups()?;
         let _deletion_guard = self.engine.data_files.deletion_lock.lock_shared();
-        let min_deduplicated_bytes =
-            if self.has_packed_young_entries()? { 0 } else { MIN_DEDUPLICATED_BYTES };
         let verifier = DuplicateVerifier::new(self);
-        for mut batch in batches.into_iter().filter(|batch| !batch.is_empty()) {
+        for (mut batch, total_bytes, is_first_part) in
+            batches.into_iter().filter(|(batch, ..)| !batch.is_empty())
+        {
+            if is_first_part && total_bytes > 0 {
+                self.check_packing_space(total_bytes)?;
+            }
             batch.sort_unstable();
             let read_entry =
                 |rank| source.pace_step().and_then(|()| census.entries.read_entry(rank as usize));
@@ -234,7 +280,7 @@ impl ObjectStore {
                 (self.load_packs()?, Vec::with_capacity(batch.len()), Vec::new());
             for entry in batch.into_iter().map(read_entry) {
                 let entry = entry?;
-                if entry.header.compressed_size >= min_deduplicated_bytes
+                if is_deduplicated(&entry)
                     && let Some(oldest) = packs.find_oldest_entry(&entry.oid, usize::MAX)?
                 {
                     if !verifier.repair_packed_entry(&oldest.entry, &entry)? {
@@ -249,19 +295,23 @@ impl ObjectStore {
                 source,
                 PackPlan::from_unordered_entries(&reader, entries).map_err(convert_git_error)?,
                 None,
+                total_bytes,
             )?;
         }
         Ok(())
     }
 
-    /// Adds the youngest branch pack, or with a branch and a tip the youngest segment.
-    pub(super) fn add_pack(
+    /// Adds the youngest branch pack, or with a branch and a tip the youngest segment. `total_bytes` is the size of the
+    /// divided commit or batch of which `plan` is a part, or 0.
+    fn add_pack(
         &self,
         source: &MaintenanceSource<'_>,
         plan: PackPlan,
         segment: Option<(RefName, ObjectId)>,
+        total_bytes: u64,
     ) -> io::Result<()> {
-        let mut update = ManifestUpdate::begin_update(source, choose_space_use(&plan))?;
+        let space_use = choose_space_use(total_bytes.max(plan.get_size().byte_count));
+        let mut update = ManifestUpdate::begin_update(source, space_use)?;
         let (mut young_entries, mut promoted_bytes) = (Vec::new(), 0);
         let has_packed_young_entries = self.has_packed_young_entries()?;
         for mut entry in plan.iterate_entries().copied() {
@@ -357,7 +407,7 @@ impl ObjectStore {
                 plan.add_entry(found.entry);
             }
         }
-        let mut update = ManifestUpdate::begin_update(source, choose_space_use(&plan))?;
+        let mut update = ManifestUpdate::begin_update(source, choose_space_use(plan.get_size().byte_count))?;
         update.manifest.promoted_bytes = promoted_bytes;
         update.replace_packs(start..end, plan, packs.manifest.packs[end - 1].tip)?;
         update.commit_update()?;
@@ -366,6 +416,6 @@ impl ObjectStore {
 }
 
 /// Packing needs the free space of a push of the same size, so that its temporary copy uses none of the reserve.
-fn choose_space_use(plan: &PackPlan) -> SpaceUse {
-    SpaceUse::PushedObjects { growth_bytes: plan.get_size().byte_count }
+fn choose_space_use(growth_bytes: u64) -> SpaceUse {
+    SpaceUse::PushedObjects { growth_bytes }
 }

@@ -34,6 +34,11 @@ impl ObjectStore {
         }
     }
 
+    /// Rewrites the damaged packs now, so that the next collection can remove the repaired copies of their objects.
+    pub(crate) fn repair_damaged_packs(&self) -> io::Result<()> {
+        self.repair_packs(&MaintenanceSource::new(self, Urgency::Requested)).map(drop)
+    }
+
     /// Returns false if a pack is still damaged. The objects that it needs have then been reported.
     pub(super) fn repair_packs(&self, source: &MaintenanceSource<'_>) -> io::Result<bool> {
         self.repair_indexes(source)?;
@@ -41,8 +46,9 @@ impl ObjectStore {
             let _guard = self.maintenance_lock.lock();
             let mut update = ManifestUpdate::begin_update(source, SpaceUse::Maintenance)?;
             let Some(pack_index) = update.packs.find_pack_index(file) else { continue };
-            // Reads use the repaired copies meanwhile.
-            update.account_for_links(update.manifest.packs[pack_index].data, Urgency::Background);
+            // The repository is not packed until the repair, so that does not wait for the watermark.
+            let data = update.manifest.packs[pack_index].data;
+            update.account_for_links(data, data.length, Urgency::Requested);
             let (mut plan, mut is_complete) = (PackPlan::default(), true);
             for found in source.list_pack_entries(&update.packs, pack_index)? {
                 let oid = found.entry.oid;

@@ -24,6 +24,8 @@ use crate::scheduler::generate_random;
 pub(super) struct ManifestUpdate<'a> {
     source: &'a MaintenanceSource<'a>,
     space_use: SpaceUse,
+    /// Whether the file of [`Self::account_for_links`] has other links.
+    pub is_shared: bool,
     /// The current packs.
     pub packs: Arc<PackSet>,
     pub manifest: Manifest,
@@ -58,20 +60,34 @@ impl<'a> ManifestUpdate<'a> {
         if manifest.packs.is_empty() {
             manifest.hash_seed = generate_random();
         }
-        Ok(Self { source, space_use, packs, manifest, packed_young_bytes: 0, uncommitted_files: Vec::new() })
+        Ok(Self {
+            source,
+            space_use,
+            is_shared: false,
+            packs,
+            manifest,
+            packed_young_bytes: 0,
+            uncommitted_files: Vec::new(),
+        })
     }
 
-    /// Precedes the replacement of `file`, and returns whether it has other links. Its deletion then frees nothing, so
-    /// the new files must not use the reserve. In the `Background`, they must not use the space below the watermark either.
-    pub fn account_for_links(&mut self, file: FileRecord, urgency: Urgency) -> bool {
-        let is_shared = self.source.store.engine.data_files.find_shared_inode(file.number).is_some();
-        if is_shared {
-            self.space_use = match urgency {
-                Urgency::Background => SpaceUse::Cache,
-                _ => SpaceUse::PushedObjects { growth_bytes: file.length },
-            };
+    /// Precedes the replacement of `file` by `new_bytes`. If it has other links, its deletion frees nothing, so the new
+    /// files need the space of a push, and in the `Background` the space above the watermark. A requested replacement
+    /// may use the reserve if space is gained once each link has been replaced in the same way.
+    pub fn account_for_links(&mut self, file: FileRecord, new_bytes: u64, urgency: Urgency) {
+        let engine = &self.source.store.engine;
+        let link_count = engine.data_files.count_links(file.number);
+        self.is_shared = link_count > 1;
+        if !self.is_shared {
+            return;
         }
-        is_shared
+        self.space_use = if urgency == Urgency::Background {
+            SpaceUse::Cache
+        } else if new_bytes.saturating_mul(link_count) < file.length {
+            engine.space.measure_now().find_next_update_limit()
+        } else {
+            SpaceUse::PushedObjects { growth_bytes: new_bytes }
+        };
     }
 
     pub fn replace_packs(
