@@ -17,6 +17,7 @@ Each entry records one design decision, with the options that were tried and the
 - [Exact walks without generation numbers](commit-walks.md)
 - [Proving continuity after a start](continuity.md)
 - [What the fixes and types of version 7 cost](cost-of-version-7.md)
+- [What the fixes of 0.8.0 cost](cost-of-version-8.md)
 - [The delay proxy](delay-proxy.md)
 - [Delta depth of small pushes](delta-depth.md)
 - [A faster development loop](development-loop.md)
