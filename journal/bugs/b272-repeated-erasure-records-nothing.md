@@ -3,8 +3,13 @@
 - **Finder:** an independent tester (a model).
 - **Symptom:** The first erasure had a replica down or was interrupted, or 70,000 later entries preceded it. A later excluded node wrote the secret into its bundle.
 - **Cause:** The coordinator kept the newest 65,536 history entries in memory, and the first attempt purged them.
-- **Fix:** Before the purge of the history, three voters copy their entries to rows on disk. After its collection, each keeps the newest 512 whose objects are removed. Every attempt records those of all voters, unless a recovery lies between.
+- **Fix:** Before the purge of the history, three voters copy their entries to rows on disk. After its collection, each keeps the newest 512 whose objects are removed. Every attempt records those of all voters, unless a recovery lies between. The voters then delete the recorded rows.
+  A voter stores the rows only if four times their size fits above its watermark. Otherwise the coordinator keeps its newest 65,536 entries in memory.
+- **Failed attempts:** The rows could first use 3/4 of the disk reserve. With 30,000 entries on full disks of 256 MiB, the compaction of the index then failed, and the nodes exited.
+  The rows of recorded values also stayed, with their ref names and oids.
 - **Rejected option:** A register cannot hold the candidates, because nearly all stay reachable and only the collection shows which.
-- **Cost:** An erasure writes and deletes one row per history entry on each voter, and sends two more requests to each.
+- **Cost:** An erasure writes and deletes one row per history entry on each voter, and sends up to three more requests to each.
 - **Limits:** A bundle still has an erased value that is not among the last 512, or whose entry had expired or been purged before the first attempt.
-- **Tests:** `sequences::excluded_bundles::bundle_omits_a_value_whose_first_erasure_has_missed_a_replica`.
+  If no voter has space for the rows, a repetition records nothing of the first attempt.
+- **Tests:** `sequences::excluded_bundles::bundle_omits_a_value_whose_first_erasure_has_missed_a_replica`, `erasure_candidates::tests::stores_no_candidate_unless_all_fit_above_the_watermark`,
+  `erased_refs::tests::erasure_leaves_no_candidate_of_a_recorded_value`.

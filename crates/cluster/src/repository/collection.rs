@@ -31,11 +31,11 @@ impl ConfirmedRepository {
         &self,
         retention: Option<Duration>,
     ) -> Result<(Vec<ReplicaErasure>, Relatives)> {
-        self.store_erasure_candidates().await?;
+        let unstored_candidates = self.store_erasure_candidates().await?;
         self.truncate_history(retention, true).await?;
         let result = self.repositories.collector.erase_garbage(vec![self.get_id().clone()], retention).await;
         // A full disk can refuse this write, and must not prevent an erasure.
-        if let Err(error) = self.record_erased_values().await {
+        if let Err(error) = self.record_erased_values(unstored_candidates).await {
             tracing::warn!(repository = ?self.get_id(), %error, "cannot record the erased values");
         }
         let erasures =

@@ -100,6 +100,7 @@ impl Service for Repositories {
         router.add_rpc::<receipt_search::FindReceipts>(self);
         router.add_rpc::<history::DeleteTruncatedEntries>(self);
         router.add_rpc::<history::erased_values::ListRemovedCandidates>(self);
+        router.add_rpc::<history::erased_values::DeleteErasureCandidates>(self);
         router.add_rpc::<history::erased_values::StoreErasureCandidates>(self);
         router.add_rpc::<history::ListTruncationCandidates>(self);
         router.add_rpc::<history::FindObjects>(self);

@@ -20,7 +20,8 @@ use crate::encoding::{decode_for_update, decode_value, encode_value};
 use crate::replica_host::{ReadOptions, ReplicaHost};
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::history::erasure_candidates::{
-    ErasureCandidate, ErasureStart, MAX_VALUE_COUNT, select_removed_candidates, store_candidates,
+    ErasureCandidate, ErasureStart, MAX_VALUE_COUNT, delete_candidates, list_newest_candidates,
+    select_removed_candidates, store_candidates,
 };
 use crate::tables::registers::horizon::Horizon;
 use crate::{ConfirmedRepository, Repositories, Result};
@@ -120,12 +121,32 @@ impl Rpc for ListRemovedCandidates {
     }
 }
 
+/// Makes a voter delete the candidates that no erasure needs again, because they have ref names and oids.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct DeleteErasureCandidates(RepositoryId, Vec<ErasureCandidate>);
+
+impl Rpc for DeleteErasureCandidates {
+    const PATH: &'static str = "/delete-erasure-candidates";
+    const TIMEOUT: Duration = ConfirmCompleteness::TIMEOUT;
+    type Service = Repositories;
+    type Response = ();
+
+    async fn execute(self, repositories: &Arc<Repositories>, _caller: NodeId) -> RpcResult<()> {
+        let Self(repository, candidates) = self;
+        let delete = repositories.replicas.read_as_voter(&repository, move |replica| {
+            delete_candidates(replica.storage, replica.repository, &candidates)
+        });
+        delete.await
+    }
+}
+
 impl ConfirmedRepository {
     /// Precedes the truncation of an erasure. A full disk can refuse the candidates, and must not prevent the erasure.
-    pub(crate) async fn store_erasure_candidates(&self) -> Result<()> {
+    /// Returns those that the local replica has not stored.
+    pub(crate) async fn store_erasure_candidates(&self) -> Result<BTreeSet<ErasureCandidate>> {
         let (repositories, context) = (&self.repositories, &self.repositories.context);
         if !context.has_version(ClusterVersion::V7) {
-            return Ok(());
+            return Ok(BTreeSet::new());
         }
         let selectors = smallvec![Selector::Prefix("".into())];
         let read =
@@ -138,23 +159,44 @@ impl ConfirmedRepository {
             repositories.call_node(context.node_id, request.clone()),
             repositories.call_voters(self.handle.id.group, request).take(QUORUM_SIZE - 1).count()
         );
-        if let Err(error) = own_result {
-            tracing::warn!(repository = ?self.handle.id, %error, "cannot store the candidates of an erasure");
+        let Err(error) = own_result else { return Ok(BTreeSet::new()) };
+        tracing::warn!(repository = ?self.handle.id, %error, "cannot store the candidates of an erasure");
+        let (storage, repository) = (context.storage.clone(), self.handle.id.clone());
+        storage.wait_until_indexed(storage.get_last_position()).await;
+        Ok(context.run_blocking(move || list_newest_candidates(&storage, &repository, start)).await?)
+    }
+
+    /// Records the removed values among `candidates` and those of the voters, which then delete theirs.
+    pub(crate) async fn record_erased_values(
+        &self,
+        mut candidates: BTreeSet<ErasureCandidate>,
+    ) -> RpcResult<()> {
+        // This replica may have missed an earlier attempt.
+        let (repositories, id) = (&self.repositories, &self.handle.id);
+        let responses: Vec<_> =
+            repositories.call_all_voters(id.group, ListRemovedCandidates(id.clone())).collect().await;
+        let stored_candidates = BTreeSet::from_iter(responses.into_iter().flatten());
+        candidates.extend(stored_candidates.iter().cloned());
+        let (recorded_values, recovery_epoch) =
+            (self.record_candidates(candidates).await?, repositories.context.membership.get_recovery_epoch());
+        let is_obsolete = |ErasureCandidate { name, version, oid, start, .. }: &ErasureCandidate| {
+            start.recovery_epoch < recovery_epoch
+                || recorded_values.contains(&hash_value(name, *version, *oid))
+        };
+        let obsolete_candidates = Vec::from_iter(stored_candidates.into_iter().filter(is_obsolete));
+        if !obsolete_candidates.is_empty() {
+            let request = DeleteErasureCandidates(id.clone(), obsolete_candidates);
+            repositories.call_all_voters(id.group, request).count().await;
         }
         Ok(())
     }
 
-    /// Records the candidates that are replaced, and whose objects the local replica has removed.
-    pub(crate) async fn record_erased_values(&self) -> RpcResult<()> {
-        // This replica may have missed an earlier attempt.
-        let request = ListRemovedCandidates(self.handle.id.clone());
-        let responses: Vec<_> =
-            self.repositories.call_all_voters(self.handle.id.group, request).collect().await;
+    /// Records the `values` that are replaced, and whose objects the local replica has removed. Returns their hashes.
+    async fn record_candidates(&self, mut values: BTreeSet<ErasureCandidate>) -> RpcResult<BTreeSet<u64>> {
         let (handle, recovery_epoch) =
             (self.handle.clone(), self.repositories.context.membership.get_recovery_epoch());
         let list_removed_values = move || {
-            let (registers, mut values) =
-                (handle.get_registers().clone(), BTreeSet::from_iter(responses.into_iter().flatten()));
+            let registers = handle.get_registers().clone();
             let pin = handle.objects.pin_objects(&Vec::from_iter(values.iter().map(|value| value.oid)))?;
             let absent_oids = BTreeSet::from_iter(pin.get_missing());
             // A later recovery may have lost a ref that reached the ancestors of a value.
@@ -177,7 +219,7 @@ impl ConfirmedRepository {
         };
         let new_values = self.repositories.context.run_blocking(list_removed_values).await?;
         if new_values.is_empty() {
-            return Ok(());
+            return Ok(BTreeSet::new());
         }
         // A recovery from any replica with the record then has the refs that reach the ancestors of these values.
         let (context, replicas) = (&self.repositories.context, &self.repositories.replicas);
@@ -195,6 +237,7 @@ impl ConfirmedRepository {
             let data = encode_value(&values).into();
             Ok((old.as_ref().and_then(Value::get_data) != Some(&data)).then_some(data))
         };
-        Ok(self.update_horizon_register(ERASED_VALUES_NAME, build_data).await?)
+        self.update_horizon_register(ERASED_VALUES_NAME, build_data).await?;
+        Ok(new_values.iter().map(|value| value.hash).collect())
     }
 }
