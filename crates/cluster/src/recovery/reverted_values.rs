@@ -4,6 +4,7 @@
 //! which can undo further ones.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::SystemTime;
 
 use refquorum_replication::{Registers, TransactionId};
@@ -18,11 +19,42 @@ use crate::tables::history::has_history;
 enum Writer {
     Id(TransactionId),
     /// An entry has no id, but all entries of one transaction have its time, and all its values its version.
-    TimeAndVersion(SystemTime, u64),
+    /// That is `None` if neither a register nor a later entry has it.
+    TimeAndVersion(SystemTime, Option<u64>),
     /// The time of a merge without objects, any of whose values may be from one transaction.
     Merge(SystemTime),
     /// The unknown transactions whose versions lie strictly between these two.
     Gap(u64, u64),
+    /// The version of a missed transaction whose `Id` is known. Only registers can be compared with that id.
+    Version(u64),
+}
+
+/// The result of [`Findings::select_value`].
+struct Selection {
+    /// The writers of the values after `value`, which are none if that is the current one.
+    skipped_writers: Vec<Writer>,
+    value: Option<RefValue>,
+    /// The possible versions of the transaction of `value`, unless the history shows that transaction.
+    missed_versions: Option<RangeInclusive<u64>>,
+    /// Whether a register has the id of that transaction.
+    has_id: bool,
+}
+
+impl Selection {
+    fn without_value(skipped_writers: Vec<Writer>) -> Self {
+        Self { skipped_writers, value: None, missed_versions: None, has_id: false }
+    }
+
+    /// Returns whether the source has missed the transaction of `value`, and it may be one of `writers`.
+    fn may_have_missed_writer(&self, writers: &BTreeSet<Writer>) -> bool {
+        self.missed_versions.as_ref().is_some_and(|versions| {
+            writers.range(Writer::Gap(0, 0)..).any(|writer| match *writer {
+                Writer::Gap(start, end) => start < *versions.end() && *versions.start() < end,
+                Writer::Version(version) => !self.has_id && versions.contains(&version),
+                _ => false,
+            })
+        })
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -64,14 +96,14 @@ impl Findings {
     pub fn select_reversions(&self, includes_related: bool) -> Reversions {
         let mut names = BTreeSet::from_iter(self.registers.iterate_prefix("").map(|(name, _)| name.clone()));
         // A write of its directory may have dropped the tombstone of a deleted ref.
-        let deletions = self.history.iter().filter(|(_, entry)| entry.new_oid == Some(None));
-        names.extend(deletions.filter_map(|(key, _)| decode_name(key).ok()));
+        let changes = self.history.iter().filter(|(_, entry)| entry.new_oid.is_some());
+        names.extend(changes.filter_map(|(key, _)| decode_name(key).ok()));
         names.retain(has_history);
         let mut undone_writers = BTreeSet::new();
         loop {
             let (mut reversions, mut writers) = (Reversions::new(), Vec::new());
             for name in &names {
-                let (skipped_writers, value) = self.select_value(name, &undone_writers);
+                let Selection { skipped_writers, value, .. } = self.select_value(name, &undone_writers);
                 if !skipped_writers.is_empty() {
                     let value = value.filter(|_| !self.has_name_conflict(name, &reversions));
                     reversions.insert(name.clone(), value);
@@ -85,24 +117,14 @@ impl Findings {
             if !includes_related {
                 return reversions;
             } else if undone_writers.len() == previous_count {
-                let is_gap = |writer: &&Writer| matches!(writer, Writer::Gap(..));
-                let gaps = Vec::from_iter(undone_writers.iter().filter(is_gap).copied());
-                for name in names.iter().filter(|name| self.may_be_written_in_gap(name, &gaps)) {
-                    reversions.entry(name.clone()).or_insert(None);
+                for name in names {
+                    if self.select_value(&name, &undone_writers).may_have_missed_writer(&undone_writers) {
+                        reversions.insert(name, None);
+                    }
                 }
                 return reversions;
             }
         }
-    }
-
-    /// Returns whether this source has missed the transaction of a ref's value, and its version lies in one of `gaps`.
-    fn may_be_written_in_gap(&self, name: &RefName, gaps: &[Writer]) -> bool {
-        let (version, oid) = (self.registers.get_version(name.as_str()), self.get_oid(name.as_str()));
-        let newest_entry = self.iterate_entries(name).next();
-        newest_entry.is_none_or(|(_, entry)| entry.get_new_oid() != Some(oid))
-            && gaps
-                .iter()
-                .any(|gap| matches!(*gap, Writer::Gap(start, end) if start < version && version < end))
     }
 
     /// Returns the refs that undoing whole transactions changes beyond `unreadable`, each with its value otherwise.
@@ -138,24 +160,24 @@ impl Findings {
         self.fallback_values.get(key).map(|value| Writer::Merge(value.entry.time))
     }
 
-    /// Finds the latest value of a ref that is readable and not undone, and returns it after the writers of the later
-    /// values, which are none if that is the current one. A catch-up leaves a gap in the history. A readable ref is not
-    /// reverted across one that has room for another version, because its previous value may lie in it.
-    fn select_value(
-        &self,
-        name: &RefName,
-        undone_writers: &BTreeSet<Writer>,
-    ) -> (Vec<Writer>, Option<RefValue>) {
+    /// Finds the latest value of a ref that is readable and not undone. A catch-up leaves a gap in the history. A readable
+    /// ref is not reverted across one that has room for another version, because its previous value may lie in it.
+    fn select_value(&self, name: &RefName, undone_writers: &BTreeSet<Writer>) -> Selection {
         let mut entries = self.iterate_entries(name).map(|(_, entry)| entry).peekable();
         let register = self.registers.get_register(name.as_str());
         let mut writers = Vec::from_iter(register.map(|register| Writer::Id(register.transaction)));
         let (current_oid, mut start_index) = (self.get_oid(name.as_str()), 0);
         let mut value = RefValue { oid: current_oid, version: self.registers.get_version(name.as_str()) };
+        // The version of a dropped tombstone is unknown.
+        let (mut has_id, mut is_version_exact) = (register.is_some(), register.is_some());
         let is_undone = |writer: &Writer| match *writer {
-            // The version of a dropped tombstone is unknown.
-            Writer::TimeAndVersion(time, _) if register.is_none() => {
-                let range = Writer::TimeAndVersion(time, 0)..=Writer::TimeAndVersion(time, u64::MAX);
-                undone_writers.range(range).next().is_some()
+            Writer::TimeAndVersion(time, None) => {
+                undone_writers.range(*writer..=Writer::TimeAndVersion(time, Some(u64::MAX))).next().is_some()
+            }
+            Writer::TimeAndVersion(time, _)
+                if undone_writers.contains(&Writer::TimeAndVersion(time, None)) =>
+            {
+                true
             }
             _ => undone_writers.contains(writer),
         };
@@ -164,34 +186,50 @@ impl Findings {
                 entry.get_new_oid().map_or(entry.version + 1 == value.version, |oid| oid == value.oid)
             });
             let time = change.and_then(|change| change.transaction_time);
-            writers.extend(time.map(|time| Writer::TimeAndVersion(time, value.version)));
-            writers.extend(change.and_then(|change| self.find_merge(&build_key(name, change.version))));
+            let merge = change.and_then(|change| self.find_merge(&build_key(name, change.version)));
+            let exact_version = is_version_exact.then_some(value.version);
+            writers.extend(
+                time.map(|time| Writer::TimeAndVersion(time, exact_version)).into_iter().chain(merge),
+            );
+            // The entry of a vote may be that of a failed transaction.
+            let is_missed = merge.is_none() && change.is_none_or(|change| change.new_oid.is_none());
+            let earlier_entry = entries.peek().copied();
+            let min_version = exact_version
+                .unwrap_or_else(|| change.or(earlier_entry).map_or(0, |entry| entry.version) + 1);
             let is_remote = start_index > 0 && value.oid.is_some_and(|oid| self.remote_oids.contains(&oid));
             if !self.is_lost(value.oid) && !is_remote && !writers[start_index..].iter().any(is_undone) {
                 writers.truncate(start_index);
-                return (writers, Some(value));
+                let missed_versions =
+                    Some(min_version..=value.version).filter(|range| is_missed && !range.is_empty());
+                return Selection { skipped_writers: writers, value: Some(value), missed_versions, has_id };
             }
-            value = match (change, entries.peek().copied()) {
-                (Some(change), _) => RefValue { oid: change.oid, version: change.version },
-                (None, Some(entry)) => {
-                    let earlier_value = match entry.get_new_oid() {
-                        Some(oid) => RefValue { oid, version: entry.version + 1 },
-                        None => {
-                            entries.next();
-                            RefValue { oid: entry.oid, version: entry.version }
-                        }
-                    };
-                    if earlier_value.version + 1 != value.version {
-                        if !self.is_lost(current_oid) {
-                            return (writers, None);
-                        }
-                        writers.push(Writer::Gap(earlier_value.version, value.version));
-                    }
-                    earlier_value
-                }
-                (None, None) => return (writers, None),
+            writers.extend(is_missed.then(|| match has_id {
+                true => Writer::Version(value.version),
+                false => Writer::Gap(min_version.saturating_sub(1), value.version + 1),
+            }));
+            let Some(entry) = change.or(earlier_entry) else {
+                // The deletion of the ref undoes all its earlier transactions.
+                writers.extend((value.version > 1).then_some(Writer::Gap(0, value.version)));
+                return Selection::without_value(writers);
             };
-            start_index = writers.len();
+            // The entry of a creation has no exact version, and no entry has that of its new value.
+            let mut earlier_value = RefValue { oid: entry.oid, version: entry.version };
+            is_version_exact = entry.oid.is_some();
+            if change.is_none() {
+                if let Some(oid) = entry.get_new_oid() {
+                    earlier_value = RefValue { oid, version: entry.version + 1 };
+                    is_version_exact = earlier_value.version + 1 == value.version;
+                } else {
+                    entries.next();
+                }
+                if earlier_value.version + 1 != value.version {
+                    if !self.is_lost(current_oid) {
+                        return Selection::without_value(writers);
+                    }
+                    writers.push(Writer::Gap(earlier_value.version, value.version));
+                }
+            }
+            (value, has_id, start_index) = (earlier_value, false, writers.len());
         }
     }
 }
@@ -209,7 +247,7 @@ mod tests {
         (value > 0).then(|| ObjectId::from([value; 20]))
     }
 
-    /// Each of `transactions` sets refs to values, where 0 is absent. Value 9 is unreadable.
+    /// Each of `transactions` sets refs to values, where 0 is absent. Values 8 and 9 are unreadable.
     fn build_findings(transactions: &[&[(&str, u8)]]) -> Findings {
         let (mut registers, mut history) = (BTreeMap::<RefName, Register>::new(), BTreeMap::new());
         for (version, writes) in (1..).zip(transactions) {
@@ -228,7 +266,8 @@ mod tests {
         }
         let mut snapshot = Registers::default();
         snapshot.merge_registers(registers.into_iter().collect());
-        let (history, lost_oids) = (history.into_iter().collect(), build_oid(9).into_iter().collect());
+        let (history, lost_oids) =
+            (history.into_iter().collect(), [8, 9].into_iter().filter_map(build_oid).collect());
         Findings {
             registers: snapshot,
             history,
@@ -291,6 +330,46 @@ mod tests {
         let actual =
             Vec::from_iter(related.iter().map(|(name, (_, value))| (name.as_str(), value.is_some())));
         assert_eq!(actual, [("refs/b", false)]);
+    }
+
+    /// Returns each related ref with whether it is revertible, on a source that has missed the transactions `missed_versions`.
+    fn list_related_refs(transactions: &[&[(&str, u8)]], missed_versions: &[u64]) -> Vec<(String, bool)> {
+        let mut findings = build_findings(transactions);
+        let build_time = |version: &u64| SystemTime::UNIX_EPOCH + Duration::from_secs(*version);
+        let missed_times = Vec::from_iter(missed_versions.iter().map(build_time));
+        findings.history.retain(|(_, entry)| !missed_times.contains(&entry.get_change_time()));
+        let related = findings.select_related_refs(&findings.select_reversions(false));
+        related.into_iter().map(|(name, (_, value))| (name.to_string(), value.is_some())).collect()
+    }
+
+    #[test]
+    fn lists_the_refs_of_a_missed_transaction_below_a_later_update() {
+        let transactions: [&[_]; 4] =
+            [&[("a", 1), ("b", 1), ("c", 1)], &[("a", 8), ("b", 2)], &[("a", 9)], &[("d", 1)]];
+        assert_eq!(list_related_refs(&transactions, &[2, 4]), [("refs/b".into(), false)]);
+        assert_eq!(list_related_refs(&transactions, &[]), [("refs/b".into(), true)]);
+    }
+
+    #[test]
+    fn lists_the_refs_of_a_missed_transaction_that_has_created_an_unreadable_ref() {
+        let transactions: [&[_]; 3] = [&[("b", 1), ("c", 1)], &[("a", 2), ("b", 2)], &[("a", 9)]];
+        assert_eq!(list_related_refs(&transactions, &[2, 3]), [("refs/b".into(), false)]);
+    }
+
+    #[test]
+    fn lists_an_unreadable_ref_that_returns_to_a_value_of_a_missed_and_undone_transaction() {
+        for missed_value in [0, 2] {
+            let transactions: [&[_]; 3] =
+                [&[("a", 1), ("b", 1)], &[("a", 9), ("b", missed_value)], &[("b", 8)]];
+            assert_eq!(list_related_refs(&transactions, &[2]), [("refs/b".into(), false)]);
+        }
+    }
+
+    #[test]
+    fn reverts_the_refs_of_an_applied_transaction_whose_version_a_missed_one_has_replaced() {
+        let transactions: [&[_]; 4] =
+            [&[("a", 1), ("b", 1)], &[("b", 2)], &[("a", 8), ("b", 3)], &[("a", 9)]];
+        assert_eq!(list_related_refs(&transactions, &[4]), [("refs/b".into(), true)]);
     }
 
     #[test]
