@@ -35,25 +35,29 @@ impl Rpc for FindErasedValues {
     type Response = (u64, Vec<bool>);
 
     async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Self::Response> {
-        let (Self(repository, values), reader) = (self, driver.clone());
+        let Self(repository, values) = self;
+        let (reader, id) = (driver.clone(), repository.clone());
+        let mut registers = Registers::default();
+        registers.merge_registers(
+            driver.context.run_blocking(move || reader.read_seat_copy(&id)).await?.registers,
+        );
+        let erasure_count = Horizon::from_registers(&registers).erasure_count;
+        let hashes =
+            Vec::from_iter(values.iter().map(|(name, version, oid)| hash_value(name, *version, *oid)));
+        let mut erased_values = list_erased_values(&registers)?;
+        erased_values.retain(|value| hashes.contains(&value.hash));
+        // Only the caller may have the objects that an erased value shares with an unreadable one.
+        if erased_values.is_empty() || !driver.verify_and_repair_values(&repository, registers).await? {
+            return Ok((erasure_count, vec![false; hashes.len()]));
+        }
+        let objects = driver.context.storage.open_objects(&repository);
         let find_values = move || {
-            let mut registers = Registers::default();
-            registers.merge_registers(reader.read_seat_copy(&repository)?.registers);
-            let mut erased_values = list_erased_values(&registers)?;
             // If the recovery has lost the successor, only the erased value may reach their common ancestors.
             let successors = Vec::from_iter(erased_values.iter().filter_map(|value| value.successor));
-            let pin = reader.context.storage.open_objects(&repository).pin_objects(&successors)?;
+            let pin = objects.pin_objects(&successors)?;
             erased_values.retain(|value| value.successor.is_none_or(|oid| !pin.get_missing().contains(&oid)));
-            let hashes = BTreeSet::from_iter(erased_values.iter().map(|value| value.hash));
-            let is_erased = |(name, version, oid)| hashes.contains(&hash_value(&name, version, oid));
-            let mut results = Vec::from_iter(values.into_iter().map(is_erased));
-            // The same applies to the objects that an erased value shares with an unreadable one.
-            if results.contains(&true)
-                && !can_read_all_values(&reader.context.storage, &repository, &registers)?
-            {
-                results.fill(false);
-            }
-            Ok((Horizon::from_registers(&registers).erasure_count, results))
+            let erased_hashes = BTreeSet::from_iter(erased_values.iter().map(|value| value.hash));
+            Ok((erasure_count, hashes.iter().map(|hash| erased_hashes.contains(hash)).collect()))
         };
         driver.context.run_blocking(find_values).await
     }
@@ -75,6 +79,36 @@ fn can_read_all_values(
 }
 
 impl MembershipDriver {
+    /// Returns whether this replica can read all values after it has repaired their objects from the other members.
+    async fn verify_and_repair_values(
+        self: &Arc<Self>,
+        repository: &RepositoryId,
+        registers: Registers,
+    ) -> RpcResult<bool> {
+        let context = &self.context;
+        let mut peers = Vec::from_iter(context.require_map()?.list_members(repository.group));
+        peers.retain(|node| {
+            *node != context.node_id && context.membership.get_view().is_reachable(&**context, *node)
+        });
+        let (objects, mut previous_oids) = (context.storage.open_objects(repository), None);
+        loop {
+            let (storage, id, registers) = (context.storage.clone(), repository.clone(), registers.clone());
+            if context.run_blocking(move || can_read_all_values(&storage, &id, &registers)).await? {
+                return Ok(true);
+            }
+            // Each repair can reveal more damage below the repaired object.
+            let damaged_oids = Some(objects.list_damaged_objects());
+            if damaged_oids == previous_oids {
+                return Ok(false);
+            }
+            previous_oids = damaged_oids;
+            // Another peer may have supplied the objects.
+            if let Err(error) = self.transfer.repair_objects(repository, &peers).await {
+                tracing::warn!(?repository, %error, "cannot repair objects from every member");
+            }
+        }
+    }
+
     /// Returns the current and voted refs for the bundle of `repository`, and whether they may reach erased objects.
     pub(super) async fn list_unerased_refs(
         self: &Arc<Self>,
@@ -99,5 +133,63 @@ impl MembershipDriver {
             values.retain(|_| results.next() != Some(true));
         }
         Ok((values.into_iter().map(|value| value.bundle_ref).collect(), may_have_erased_objects))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+    use crate::repository::history::erased_values::ERASED_VALUES_NAME;
+    use crate::retention::tests::wait_for_all_voters;
+    use crate::tables::keys::ERASURE_CANDIDATE_PREFIX;
+    use crate::test_node::{TestNode, push_blob_to_ref, wait_until};
+    use crate::{Credential, RefUpdate, Repository};
+
+    /// Creates, deletes and erases a tag. Returns the request that asks for its value.
+    async fn erase_tag(replicas: &[Repository]) -> FindErasedValues {
+        wait_for_all_voters(replicas).await;
+        let (repository, name) = (&replicas[0], RefName::from_trusted("refs/tags/secret"));
+        let oid = push_blob_to_ref(repository, name.clone(), 100).await.unwrap();
+        let version = repository.handle.get_registers().get_version(name.as_str());
+        let deletion = RefUpdate { name: name.clone(), old_oid: Some(oid), new_oid: None };
+        repository.update_refs(&TestNode::build_writer(), &[deletion], true, None).await.unwrap();
+        let confirmed = repository.confirm_local_write(Credential::for_node()).await.unwrap();
+        confirmed.erase_garbage(Some(Duration::ZERO)).await.unwrap();
+        assert!(repository.handle.get_registers().get_value(ERASED_VALUES_NAME).is_some());
+        FindErasedValues(repository.get_id().clone(), vec![(name, version, oid)])
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn erasure_leaves_no_candidate_of_a_recorded_value() {
+        let nodes = TestNode::start_cluster().await;
+        let FindErasedValues(repository, _) = erase_tag(&TestNode::create_repository(&nodes).await).await;
+        for node in &nodes {
+            let rows =
+                node.cluster.context.storage.scan_state(&repository, ERASURE_CANDIDATE_PREFIX, None, 1);
+            assert_eq!(rows.unwrap(), []);
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn confirms_an_erased_value_after_the_repair_of_another_object() {
+        let nodes = TestNode::start_cluster().await;
+        let (replicas, size) = (TestNode::create_repository(&nodes).await, 1 << 20);
+        let oid = push_blob_to_ref(&replicas[0], RefName::from_trusted("refs/tags/a"), size).await.unwrap();
+        let has_blob =
+            |replica: &Repository| replica.handle.objects.pin_objects(&[oid]).unwrap().is_complete();
+        wait_until("all replicas have the blob", || replicas.iter().all(has_blob)).await;
+        let (request, cluster) = (erase_tag(&replicas).await, &nodes[0].cluster);
+        // The blob fills nearly all of the largest data file.
+        let entries = fs::read_dir(cluster.context.config.data_directory.join("data")).unwrap();
+        let path =
+            entries.map(Result::unwrap).max_by_key(|entry| entry.metadata().unwrap().len()).unwrap().path();
+        fs::File::options().write(true).open(path).unwrap().write_all_at(&[0; 64], size as u64 / 2).unwrap();
+
+        let (_, results) = request.execute(&cluster.membership, cluster.context.node_id).await.unwrap();
+        assert!(cluster.context.storage.get_statistics().corruption_count > 0);
+        assert_eq!(results, [true]);
     }
 }
