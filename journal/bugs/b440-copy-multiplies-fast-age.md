@@ -8,3 +8,4 @@
 - **Cost:** A copy restarts the age of a row that fewer than three sources have, as after a recovery. Its expiry can be one retention later, and a purge with a retention can be refused for that long. Ages that 0.7.0 has inherited cannot be recognized.
 - **Tests:** `retention::tests::keeps_three_holders_for_the_true_retention_and_then_deletes_the_row` has the combination again. `sequences::retention::rebuilt_nodes_do_not_inherit_the_age_of_one_fast_clock`, `row_reader::tests`.
   The test of continuous replacements now puts the row on all seats, because it asserted the inheritance from fewer than three.
+  `continuous_disk_replacements_delay_the_expiry_of_a_row_on_fewer_seats_by_less_than_one_round` covers three and four seats: only the first four replacements can restart the age.

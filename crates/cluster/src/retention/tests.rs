@@ -1,5 +1,6 @@
 //! Checks the rules against true time, and gives other tests rows of any age.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -203,6 +204,29 @@ fn continuous_disk_replacements_do_not_delay_the_expiry_of_a_row_on_all_seats() 
         }
         assert_eq!(model.observe_row().get_proven_age(), Some(RETENTION), "seed={seed}");
     }
+}
+
+/// A copy restarts the age only while another seat lacks the row, so the last of the first five replacements cannot.
+#[test]
+fn continuous_disk_replacements_delay_the_expiry_of_a_row_on_fewer_seats_by_less_than_one_round() {
+    let (interval, mut holder_counts) = (RETENTION / 20, BTreeSet::new());
+    let max_delay = interval * (SEAT_COUNT as u32 - 1);
+    for seed in 0..SEED_COUNT {
+        let mut model = Model::new(seed);
+        (0..SEAT_COUNT).for_each(|index| model.apply_vote(index));
+        holder_counts.insert(model.count_holders());
+        for index in (0..SEAT_COUNT).cycle() {
+            model.advance_time(interval);
+            model.replace_disk(index);
+            let proven_age = model.observe_row().get_proven_age().unwrap();
+            assert!(proven_age <= model.true_age, "seed={seed}, proven_age={proven_age:?}");
+            if model.true_age >= RETENTION + max_delay {
+                assert!(proven_age >= RETENTION, "seed={seed}, proven_age={proven_age:?}");
+                break;
+            }
+        }
+    }
+    assert_eq!(holder_counts, BTreeSet::from([3, 4, 5]));
 }
 
 #[test]
