@@ -12,4 +12,4 @@
 - **Limits:** A bundle still has an erased value that is not among the last 512, or whose entry had expired or been purged before the first attempt.
   If no voter has space for the rows, a repetition records nothing of the first attempt.
 - **Tests:** `sequences::excluded_bundles::bundle_omits_a_value_whose_first_erasure_has_missed_a_replica`, `erasure_candidates::tests::stores_no_candidate_unless_all_fit_above_the_watermark`,
-  `erased_refs::tests::erasure_leaves_no_candidate_of_a_recorded_value`.
+  `erased_refs::tests::erasure_leaves_no_candidate_of_a_recorded_value`, `history::tests::records_an_erased_value_that_no_voter_has_stored_as_a_candidate`.

@@ -9,7 +9,10 @@ use refquorum_replication::{
 };
 use refquorum_types::{ObjectFormat, ObjectId, RefName, RepositoryName};
 
+use super::erased_values::{hash_value, list_erased_values};
 use crate::replica_host::Event;
+use crate::retention::tests::wait_for_all_voters;
+use crate::tables::history::erasure_candidates::{ErasureStart, list_newest_candidates};
 use crate::test_node::{TestNode, wait_until};
 use crate::{Credential, RefUpdate, Repository, RepositorySettings};
 
@@ -130,4 +133,28 @@ async fn prepares_a_new_ballot_after_a_peer_reports_a_truncation() {
     assert_eq!(voted_values.await, []);
     assert_eq!(outcome.await.unwrap(), UpdateOutcome::Committed);
     assert_history(&replicas, &name, &[(oid, None), (None, oid)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn records_an_erased_value_that_no_voter_has_stored_as_a_candidate() {
+    let (_nodes, replicas, name, oid) = create_tag().await;
+    wait_for_all_voters(&replicas).await;
+    let (repository, repositories) = (&replicas[0], &replicas[0].repositories);
+    let version = repository.handle.get_registers().get_version(name.as_str());
+    let deletion = RefUpdate { name: name.clone(), old_oid: oid, new_oid: None };
+    repository.update_refs(&TestNode::build_writer(), &[deletion], true, None).await.unwrap();
+    let confirmed = repository.confirm_local_write(Credential::for_node()).await.unwrap();
+    let storage = &repositories.context.storage;
+    storage.wait_until_indexed(storage.get_last_position()).await;
+    let start = ErasureStart { erasure_count: 0, recovery_epoch: None };
+    let candidates = list_newest_candidates(storage, repository.get_id(), start).unwrap();
+
+    confirmed.truncate_history(Some(Duration::ZERO), true).await.unwrap();
+    repositories.collector.erase_garbage(vec![repository.get_id().clone()], None).await.unwrap();
+    confirmed.record_erased_values(candidates).await.unwrap();
+    let values = list_erased_values(&repository.handle.get_registers().clone()).unwrap();
+    assert_eq!(
+        Vec::from_iter(values.iter().map(|value| value.hash)),
+        [hash_value(&name, version, oid.unwrap())]
+    );
 }
