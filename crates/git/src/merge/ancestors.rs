@@ -6,11 +6,11 @@ use std::collections::hash_map::Entry;
 use foldhash::HashMap;
 use refquorum_types::ObjectId;
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::budget::{COST_PER_ITEM, MAX_LANDING_COST};
-use super::landed::Patch;
 use super::objects::NewObjects;
-use super::patch_hashes::{ChangedPaths, LineHashes, has_common_hash};
+use super::patch_hashes::{ChangedPaths, MAX_INDEXED_ENTRY_COUNT, has_common_hash};
 use crate::error::check_limit;
 use crate::object::Commit;
 use crate::{BYTES_PER_OID, CommitGraph, ObjectKind, OidMap, OidSet, Result};
@@ -18,7 +18,8 @@ use crate::{BYTES_PER_OID, CommitGraph, ObjectKind, OidMap, OidSet, Result};
 /// The header `landed-source TREE COMMIT...` records that each `COMMIT` and its ancestors have landed. It is void unless
 /// `TREE` is that of its commit, because `git commit --amend` preserves it.
 pub(super) const SOURCE_HEADER: &str = "landed-source";
-/// A squash names this many of its last commits, because another source may be stacked on any of them.
+/// A squash names this many of its last commits, because another source may be stacked on any of them. A longer
+/// squash names its first commit after them.
 pub(super) const MAX_RECORDED_COMMIT_COUNT: usize = 100;
 const MAX_LANDED_COMMIT_COUNT: u64 = 10_000;
 /// A walk that has not reached the cached commits after this many has probably passed them.
@@ -36,19 +37,22 @@ pub(super) struct CommitSummary {
     pub oid: ObjectId,
     pub tree: ObjectId,
     pub parents: SmallVec<[ObjectId; 2]>,
-    /// The commits that a valid [`SOURCE_HEADER`] names.
-    landed_sources: Vec<ObjectId>,
+    /// A hash of the author line and the message, which a rebase preserves.
+    pub fingerprint: u64,
+    /// The commits that a valid [`SOURCE_HEADER`] names, starting with the source of the change.
+    pub landed_sources: Vec<ObjectId>,
 }
 
 fn parse_landed_sources(commit: &Commit<'_>) -> Option<Vec<ObjectId>> {
     let mut oids =
         str::from_utf8(commit.find_header(SOURCE_HEADER)?).ok()?.split(' ').map(|oid| oid.parse().ok());
-    (oids.next()? == Some(commit.tree)).then(|| oids.take(MAX_RECORDED_COMMIT_COUNT).collect())?
+    (oids.next()? == Some(commit.tree)).then(|| oids.take(MAX_RECORDED_COMMIT_COUNT + 1).collect())?
 }
 
 pub(super) fn load_summary(objects: &NewObjects<'_>, oid: ObjectId) -> Result<CommitSummary> {
     objects.load_commit(&oid, |commit: Commit<'_>| CommitSummary {
         oid,
+        fingerprint: xxh3_64_with_seed(commit.get_message(), xxh3_64(commit.author)),
         landed_sources: parse_landed_sources(&commit).unwrap_or_default(),
         tree: commit.tree,
         parents: commit.parents,
@@ -66,11 +70,16 @@ fn load_charged_summary(objects: &NewObjects<'_>, oid: ObjectId) -> Result<Commi
 /// Compares a commit with its only parent.
 fn list_changed_paths(objects: &NewObjects<'_>, commit: &CommitSummary) -> Result<Option<ChangedPaths>> {
     let [parent] = &commit.parents[..] else { return Ok(None) };
-    ChangedPaths::compare_trees(objects, [objects.find_root_tree(parent)?, commit.tree]).map(Some)
+    ChangedPaths::compare_trees(
+        objects,
+        [objects.find_root_tree(parent)?, commit.tree],
+        MAX_INDEXED_ENTRY_COUNT,
+    )
+    .map(Some)
 }
 
 fn estimate_indexed_size(commit: &CommitSummary, keys: &[u64]) -> usize {
-    BYTES_PER_COMMIT + BYTES_PER_KEY * keys.len() + 2 * BYTES_PER_OID * commit.landed_sources.len()
+    BYTES_PER_COMMIT + BYTES_PER_KEY * (keys.len() + 1) + 2 * BYTES_PER_OID * commit.landed_sources.len()
 }
 
 #[derive(Default)]
@@ -79,18 +88,20 @@ struct CommitSet {
     /// may lack some of those.
     generations: OidMap<u64>,
     oids: Vec<ObjectId>,
-    /// The indexes in `oids` for each key of [`ChangedPaths`].
+    /// The indexes in `oids` for each key of [`ChangedPaths`], and for the fingerprints of the commits without a record.
     indexes_by_key: HashMap<u64, SmallVec<[u32; 2]>>,
     copies_by_source: OidMap<SmallVec<[ObjectId; 1]>>,
     /// Computed on demand.
-    line_hashes: OidMap<LineHashes>,
+    line_hashes: OidMap<Box<[u32]>>,
     memory_size: usize,
 }
 
 impl CommitSet {
     fn insert_commit(&mut self, commit: &CommitSummary, keys: &[u64], generation: u64) {
         if self.generations.insert(commit.oid, generation).is_none() {
+            let has_fingerprint = commit.parents.len() == 1 && commit.landed_sources.is_empty();
             keys.iter()
+                .chain(has_fingerprint.then_some(&commit.fingerprint))
                 .for_each(|key| self.indexes_by_key.entry(*key).or_default().push(self.oids.len() as u32));
             self.oids.push(commit.oid);
             for &source in &commit.landed_sources {
@@ -226,35 +237,40 @@ impl<'a> Ancestors<'a> {
         self.list_sets().into_iter().filter_map(|set| set.copies_by_source.get(source)).flatten().copied()
     }
 
-    /// Lists ancestors with one parent that may share an edit with `patch`, in an order that does not depend on the cache.
+    /// Lists the ancestors with one parent that have one of `keys`, in an order that does not depend on the cache.
     /// They include all such commits that a result of [`Self::list_new_commits`] does not reach.
-    pub fn list_similar_commits(&mut self, objects: &NewObjects<'_>, patch: Patch) -> Result<Vec<ObjectId>> {
-        let (paths, mut candidates) = (ChangedPaths::compare_trees(objects, patch)?, OidSet::default());
+    pub fn list_commits_by_keys(&self, objects: &NewObjects<'_>, keys: &[u64]) -> Result<Vec<ObjectId>> {
+        let mut oids = Vec::new();
         for set in self.list_sets() {
-            for indexes in paths.iterate_search_keys().filter_map(|key| set.indexes_by_key.get(&key)) {
+            for indexes in keys.iter().filter_map(|key| set.indexes_by_key.get(key)) {
                 objects.budget.charge_cost(COST_PER_CANDIDATE * indexes.len())?;
-                candidates.extend(indexes.iter().map(|index| set.oids[*index as usize]));
+                oids.extend(indexes.iter().map(|index| set.oids[*index as usize]));
             }
         }
-        let hashes = if candidates.is_empty() { None } else { paths.compute_line_hashes(objects)? };
-        let mut oids = Vec::new();
-        for oid in candidates {
-            let is_similar = match &hashes {
-                Some(hashes) => {
-                    objects.budget.charge_cost(hashes.len())?;
-                    self.load_line_hashes(objects, oid)?
-                        .as_ref()
-                        .is_none_or(|other| has_common_hash(hashes, other))
-                }
-                None => true,
-            };
-            oids.extend(is_similar.then_some(oid));
-        }
         oids.sort_unstable();
+        oids.dedup();
         Ok(oids)
     }
 
-    fn load_line_hashes(&mut self, objects: &NewObjects<'_>, oid: ObjectId) -> Result<&LineHashes> {
+    /// Like [`Self::list_commits_by_keys`], for the commits that may share an edit with `paths`.
+    pub fn list_similar_commits(
+        &mut self,
+        objects: &NewObjects<'_>,
+        paths: &ChangedPaths,
+    ) -> Result<Vec<ObjectId>> {
+        let candidates = self.list_commits_by_keys(objects, &Vec::from_iter(paths.iterate_search_keys()))?;
+        if candidates.is_empty() {
+            return Ok(candidates);
+        }
+        let (hashes, mut oids) = (paths.compute_line_hashes(objects)?.search_hashes, Vec::new());
+        for oid in candidates {
+            objects.budget.charge_cost(hashes.len())?;
+            oids.extend(has_common_hash(&hashes, self.load_line_hashes(objects, oid)?).then_some(oid));
+        }
+        Ok(oids)
+    }
+
+    fn load_line_hashes(&mut self, objects: &NewObjects<'_>, oid: ObjectId) -> Result<&[u32]> {
         let CommitSet { line_hashes, memory_size, .. } = &mut self.cache.newer;
         let entry = match line_hashes.entry(oid) {
             Entry::Occupied(entry) => return Ok(entry.into_mut()),
@@ -262,12 +278,12 @@ impl<'a> Ancestors<'a> {
         };
         let initial_cost = objects.budget.get_cost();
         let paths = list_changed_paths(objects, &load_summary(objects, oid)?)?;
-        let hashes = paths.map_or(Ok(None), |paths| paths.compute_line_hashes(objects))?;
-        let size = 2 * BYTES_PER_OID + hashes.as_deref().map_or(0, size_of_val);
+        let hashes = paths.map(|paths| paths.compute_line_hashes(objects)).transpose()?.unwrap_or_default();
+        let size = 2 * BYTES_PER_OID + size_of_val(&hashes.index_hashes[..]);
         objects.reader.charge_bytes(size)?;
         *memory_size += size;
         objects.budget.record_cached_work(initial_cost);
-        Ok(entry.insert(hashes))
+        Ok(entry.insert(hashes.index_hashes.into()))
     }
 
     /// Returns whether the stored `descendant` is or reaches `ancestor`, which need not be stored.

@@ -5,15 +5,20 @@
 
 use refquorum_types::ObjectId;
 
-use super::ancestors::{CommitSummary, load_summary};
+use super::ancestors::{CommitSummary, MAX_RECORDED_COMMIT_COUNT, load_summary};
 use super::budget::COST_PER_ITEM;
 use super::conflicts::Conflicts;
 use super::lines::merge_blobs;
 use super::objects::NewObjects;
-use super::tree_edits::{Version, is_regular_file, visit_common_files};
+use super::patch_hashes::{ChangedPaths, MAX_INDEXED_ENTRY_COUNT, MAX_SEARCHED_ENTRY_COUNT};
+use super::renames::{Destination, RenameSearch};
+use super::tree_edits::{Version, find_version, is_regular_file, visit_common_files};
 use super::trees::{merge_trees, merge_values};
 use super::{BatchBuilder, MergeError, MergeResult};
 use crate::{ObjectKind, OidMap, OidSet, Result};
+
+/// An author line and a message that more commits since the base have select no candidates.
+const MAX_FINGERPRINT_MATCH_COUNT: usize = 16;
 
 /// The trees before and after a change.
 pub(super) type Patch = [ObjectId; 2];
@@ -52,46 +57,242 @@ impl BatchBuilder<'_> {
         history
     }
 
-    /// Lists the commits of the branch that have made the edit of `patch` in some file, except for those that the stored `commit`
-    /// reaches, and those that stand for one of its ancestors.
+    /// Fails if the source is stacked on a part of a squash, and the result of that squash lacks an edit of that part.
+    pub(super) fn check_partial_squashes(&mut self, commits: &[CommitSummary]) -> MergeResult<()> {
+        // The ancestors of a landed source, and for each other recorded commit its squash and the end of its linear range.
+        let (mut complete_oids, mut ranges) = (OidSet::default(), OidMap::<(ObjectId, ObjectId)>::default());
+        let oids = OidSet::from_iter(commits.iter().map(|commit| commit.oid));
+        let mut sources_by_copy = OidMap::<Vec<ObjectId>>::default();
+        for commit in commits.iter().rev() {
+            if !complete_oids.contains(&commit.oid) {
+                let mut copies = Vec::from_iter(self.ancestors.iterate_recorded_copies(&commit.oid));
+                copies.sort_unstable();
+                for copy in copies {
+                    if !sources_by_copy.contains_key(&copy) {
+                        sources_by_copy.insert(copy, load_summary(&self.objects, copy)?.landed_sources);
+                    }
+                    if sources_by_copy[&copy][0] == commit.oid {
+                        complete_oids.insert(commit.oid);
+                    }
+                    ranges.entry(commit.oid).or_insert((copy, commit.oid));
+                }
+            }
+            if complete_oids.contains(&commit.oid) {
+                complete_oids.extend(commit.parents.iter().copied());
+                continue;
+            }
+            let Some(&(copy, end)) = ranges.get(&commit.oid) else { continue };
+            let [parent] = commit.parents[..] else {
+                ranges.extend(commit.parents.iter().map(|parent| (*parent, (copy, *parent))));
+                if end != commit.oid {
+                    self.check_squashed_range(copy, [commit.oid, end])?;
+                }
+                continue;
+            };
+            let sources = &sources_by_copy[&copy];
+            if sources.get(MAX_RECORDED_COMMIT_COUNT) == Some(&end) {
+                // The record omits the commits that follow, so any of those of the source may have landed.
+                self.check_equal_trees([
+                    self.objects.find_root_tree(&parent)?,
+                    commits[commits.len() - 1].tree,
+                ])?;
+            }
+            let is_squashed = sources.contains(&parent)
+                || sources.get(MAX_RECORDED_COMMIT_COUNT).is_some_and(|first| *first != commit.oid);
+            if is_squashed
+                && oids.contains(&parent)
+                && !ranges.contains_key(&parent)
+                && !complete_oids.contains(&parent)
+            {
+                ranges.insert(parent, (copy, end));
+            } else {
+                self.check_squashed_range(copy, [parent, end])?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails unless the commit `squash` has the edits between the commits of `range`.
+    fn check_squashed_range(&mut self, squash: ObjectId, [start, end]: [ObjectId; 2]) -> MergeResult<()> {
+        let [start, squash, end] = [start, squash, end].map(|oid| self.objects.find_root_tree(&oid));
+        let trees = [start?, squash?, end?];
+        self.probe_tree(|builder| {
+            let tree = merge_trees(&mut builder.objects, trees)?;
+            builder.check_equal_trees([trees[1], tree]).map(|()| tree)
+        })
+        .map(drop)
+    }
+
+    /// Returns whether `oid` of the branch may be a copy of the stored `commit`. It is not if `commit` reaches it, or if it
+    /// stands for an ancestor of `commit`.
+    fn is_candidate(&mut self, history: &mut SourceHistory, commit: ObjectId, oid: ObjectId) -> Result<bool> {
+        let fork_point = *history.fork_points.get(&commit).unwrap_or(&commit);
+        let range = match &mut history.last_range {
+            Some((start, range)) if *start == fork_point => range,
+            other => {
+                let range = self.ancestors.list_stored_range(&self.objects, fork_point)?;
+                &mut other.insert((fork_point, OidSet::from_iter(range))).1
+            }
+        };
+        let is_known = match self.ancestors.is_added(&oid) {
+            true => self.ancestors.is_ancestor(&self.objects, &oid, &commit)?,
+            false => !range.contains(&oid),
+        };
+        let original = history.originals.get(&oid);
+        Ok(!is_known
+            && !original
+                .map_or(Ok(false), |original| self.ancestors.is_ancestor(&self.objects, original, &commit))?)
+    }
+
+    /// `oid` has a parent.
+    fn load_patch(&self, oid: ObjectId) -> Result<Patch> {
+        let CommitSummary { tree, parents, .. } = load_summary(&self.objects, oid)?;
+        Ok([self.objects.find_root_tree(&parents[0])?, tree])
+    }
+
+    /// Lists the candidates for a copy of `commit` that have its author line and message, and no record.
+    pub(super) fn list_fingerprint_matches(
+        &mut self,
+        history: &mut SourceHistory,
+        commit: &CommitSummary,
+    ) -> Result<Vec<(ObjectId, Patch)>> {
+        let mut matches = Vec::new();
+        for oid in self.ancestors.list_commits_by_keys(&self.objects, &[commit.fingerprint])? {
+            if self.is_candidate(history, commit.oid, oid)? {
+                if matches.len() == MAX_FINGERPRINT_MATCH_COUNT {
+                    return Ok(Vec::new());
+                }
+                matches.push((oid, self.load_patch(oid)?));
+            }
+        }
+        Ok(matches)
+    }
+
+    /// Lists the candidates for a copy of the stored `commit` that have made the edit of `patch` in some file.
     pub(super) fn list_similar_commits(
         &mut self,
         history: &mut SourceHistory,
         commit: ObjectId,
         patch: Patch,
     ) -> Result<Vec<(ObjectId, Patch)>> {
-        let (mut similar_commits, fork_point) =
-            (Vec::new(), *history.fork_points.get(&commit).unwrap_or(&commit));
-        for oid in self.ancestors.list_similar_commits(&self.objects, patch)? {
-            let range = match &mut history.last_range {
-                Some((start, range)) if *start == fork_point => range,
-                other => {
-                    let range = self.ancestors.list_stored_range(&self.objects, fork_point)?;
-                    &mut other.insert((fork_point, OidSet::from_iter(range))).1
-                }
-            };
-            let is_known = match self.ancestors.is_added(&oid) {
-                true => self.ancestors.is_ancestor(&self.objects, &oid, &commit)?,
-                false => !range.contains(&oid),
-            };
-            let original = history.originals.get(&oid);
-            if is_known
-                || original.map_or(Ok(false), |original| {
-                    self.ancestors.is_ancestor(&self.objects, original, &commit)
-                })?
-            {
+        let (mut similar_commits, paths) =
+            (Vec::new(), ChangedPaths::compare_trees(&self.objects, patch, MAX_SEARCHED_ENTRY_COUNT)?);
+        for oid in self.ancestors.list_similar_commits(&self.objects, &paths)? {
+            if !self.is_candidate(history, commit, oid)? {
                 continue;
             }
-            let CommitSummary { tree, parents, .. } = load_summary(&self.objects, oid)?;
-            let (objects, mut has_edit) = (&self.objects, false);
-            let earlier_patch = [objects.find_root_tree(&parents[0])?, tree];
-            visit_common_files(objects, [earlier_patch, patch], &mut |_, [earlier, edit]| {
-                has_edit = has_edit || adds_edit(objects, earlier, edit)?;
+            let (objects, earlier_patch, mut has_edit) = (&self.objects, self.load_patch(oid)?, false);
+            // The visit costs as much as its first patch has entries.
+            let patch_index = usize::from(paths.count_entries() > MAX_INDEXED_ENTRY_COUNT);
+            let mut patches = [earlier_patch; 2];
+            patches[patch_index] = patch;
+            visit_common_files(objects, patches, &mut |_, edits| {
+                has_edit = has_edit || adds_edit(objects, edits[1 - patch_index], edits[patch_index])?;
                 Ok(())
             })?;
             similar_commits.extend(has_edit.then_some((oid, earlier_patch)));
         }
         Ok(similar_commits)
+    }
+
+    /// Fails unless `tip_tree` has the edits of `copy`, which has the patch of `commit`, or has replaced them.
+    pub(super) fn check_copy(
+        &mut self,
+        history: &mut SourceHistory,
+        commit: &CommitSummary,
+        copy: ObjectId,
+        tip_tree: ObjectId,
+    ) -> MergeResult<()> {
+        let [old, new] = self.load_patch(copy)?;
+        let tree = match merge_trees(&mut self.objects, [old, tip_tree, new]) {
+            // Later commits have changed these lines. The commit of another author may be newer than those.
+            Err(error @ MergeError::Conflict(_)) => {
+                if load_summary(&self.objects, copy)?.fingerprint != commit.fingerprint {
+                    return Err(error);
+                }
+                let reverts = self.list_similar_commits(history, commit.oid, [new, old])?;
+                return self.find_copy([new, old], &reverts)?.map_or(Ok(()), |_| Err(error));
+            }
+            result => result?,
+        };
+        let (objects, mut conflicts) = (&self.objects, Conflicts::default());
+        let mut renames = RenameSearch::new(new, tip_tree);
+        visit_common_files(objects, [[tip_tree, tree]], &mut |path, [[tip_version, _]]| {
+            if tip_version.is_some()
+                || !matches!(renames.find_destination(objects, path)?, Destination::Renamed(_))
+            {
+                conflicts.add_path(path);
+            }
+            Ok(())
+        })?;
+        conflicts.check_empty()
+    }
+
+    /// Fails if `result`, which applies `patch` across a rename, repeats an edit that the branch has made at the new path.
+    pub(super) fn check_renamed_edits(
+        &mut self,
+        history: &mut SourceHistory,
+        commit: ObjectId,
+        patch: Patch,
+        result: Patch,
+    ) -> MergeResult<()> {
+        let list_keys = |patch| {
+            ChangedPaths::compare_trees(&self.objects, patch, MAX_SEARCHED_ENTRY_COUNT)
+                .map(|paths| paths.list_index_keys())
+        };
+        if patch == result || list_keys(patch)? == list_keys(result)? {
+            return Ok(());
+        }
+        let similar_commits = self.list_similar_commits(history, commit, result)?;
+        self.check_repeated_edits(result, result, &similar_commits)
+    }
+
+    /// Fails if `result` makes an edit of one of `copies` again, which none of `new_patches` does.
+    pub(super) fn check_restored_edits(
+        &self,
+        copies: &[ObjectId],
+        new_patches: &[Patch],
+        result: Patch,
+    ) -> MergeResult<()> {
+        let (objects, mut conflicts) = (&self.objects, Conflicts::default());
+        for copy in copies {
+            let Some(parent) = load_summary(objects, *copy)?.parents.first().copied() else { continue };
+            let patch = [objects.find_root_tree(&parent)?, objects.find_root_tree(copy)?];
+            visit_common_files(objects, [patch, result], &mut |path, [edit, result]| {
+                if adds_edit(objects, result, edit)? {
+                    for [old, new] in new_patches {
+                        let versions =
+                            [find_version(objects, *old, path)?, find_version(objects, *new, path)?];
+                        if versions[0] != versions[1] && adds_edit(objects, versions, edit)? {
+                            return Ok(());
+                        }
+                    }
+                    conflicts.add_path(path);
+                }
+                Ok(())
+            })?;
+        }
+        conflicts.check_empty()
+    }
+
+    /// Fails if `merged_tree` lacks an edit of `patch` that `source_tree` has. A merge omits an edit that undoes an earlier
+    /// one of the source, although the branch has that one.
+    pub(super) fn check_omitted_edits(
+        &self,
+        patch: Patch,
+        [base_tree, source_tree, merged_tree]: [ObjectId; 3],
+    ) -> MergeResult<()> {
+        let (objects, mut conflicts) = (&self.objects, Conflicts::default());
+        let pairs = [patch, [base_tree, patch[0]], [source_tree, merged_tree]];
+        visit_common_files(objects, pairs, &mut |path, [edit, _, [source, merged]]| {
+            if test_edit(objects, merged, edit)? == Some(false)
+                && test_edit(objects, source, edit)? == Some(true)
+            {
+                conflicts.add_path(path);
+            }
+            Ok(())
+        })?;
+        conflicts.check_empty()
     }
 
     /// Returns the first of `commits` that is the result of applying `patch` to its parent.
@@ -147,24 +348,24 @@ impl BatchBuilder<'_> {
 }
 
 fn adds_edit(objects: &NewObjects<'_>, [old, new]: [Version; 2], edit: [Version; 2]) -> Result<bool> {
-    Ok(contains_edit(objects, new, edit)? && !contains_edit(objects, old, edit)?)
+    Ok(test_edit(objects, new, edit)? == Some(true) && test_edit(objects, old, edit)? != Some(true))
 }
 
-/// Returns whether the edit from `old` to `new` leaves `version` unchanged.
-fn contains_edit(objects: &NewObjects<'_>, version: Version, [old, new]: [Version; 2]) -> Result<bool> {
+/// Returns whether the edit from `old` to `new` leaves `version` unchanged, or `None` if it conflicts with `version`.
+fn test_edit(objects: &NewObjects<'_>, version: Version, [old, new]: [Version; 2]) -> Result<Option<bool>> {
     objects.budget.charge_cost(COST_PER_ITEM)?;
     let [Some(base), Some(ours), Some(theirs)] =
         [old, version, new].map(|version| version.filter(is_regular_file))
     else {
-        return Ok(version == new);
+        return Ok([old, new].contains(&version).then_some(version == new));
     };
     let oids = [base.1, ours.1, theirs.1];
-    Ok(merge_values([base.0, ours.0, theirs.0]) == Some(ours.0)
-        && match merge_values(oids) {
-            Some(oid) => oid == ours.1,
-            None => match merge_blobs(objects, oids)? {
-                Some(text) => objects.load_data(&ours.1, ObjectKind::Blob)? == text,
-                None => false,
-            },
-        })
+    let has_content = match merge_values(oids) {
+        Some(oid) => oid == ours.1,
+        None => match merge_blobs(objects, oids)? {
+            Some(text) => objects.load_data(&ours.1, ObjectKind::Blob)? == text,
+            None => return Ok(None),
+        },
+    };
+    Ok(Some(has_content && merge_values([base.0, ours.0, theirs.0]) == Some(ours.0)))
 }

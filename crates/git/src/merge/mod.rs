@@ -189,6 +189,7 @@ impl<'a> BatchBuilder<'a> {
         }
         let mut history = self.load_source_history(&commits);
         if change.method == LandingMethod::Rebase {
+            self.check_partial_squashes(&commits)?;
             let (effect, tree) = self.rebase_commits(&commits, &mut history)?;
             self.check_omitted_commits(&commits, &history, tree)?;
             return Ok(effect);
@@ -207,8 +208,9 @@ impl<'a> BatchBuilder<'a> {
             commits.clear();
         } else {
             let oids = commits.iter().rev().map(|commit| commit.oid);
-            let new_oids = oids.filter(|oid| *oid == source || !history.landed_oids.contains(oid));
-            let sources = Vec::from_iter(new_oids.take(MAX_RECORDED_COMMIT_COUNT));
+            let mut new_oids = oids.filter(|oid| *oid == source || !history.landed_oids.contains(oid));
+            let mut sources = Vec::from_iter(new_oids.by_ref().take(MAX_RECORDED_COMMIT_COUNT));
+            sources.extend(new_oids.next_back());
             commits =
                 vec![self.add_commit(tree, &[self.tip], self.copy_text(&source, message)?, &sources)?];
         }
@@ -253,15 +255,21 @@ impl<'a> BatchBuilder<'a> {
         }
         let patch = [self.objects.find_root_tree(&commit.parents[0])?, commit.tree];
         let similar_commits = self.list_similar_commits(history, commit.oid, patch)?;
-        let copy = self.find_copy(patch, &similar_commits)?;
+        // The author line and the message also find a copy with other paths or another alignment of its lines.
+        let mut candidates =
+            if patch[0] == patch[1] { Vec::new() } else { self.list_fingerprint_matches(history, commit)? };
+        candidates.extend(&similar_commits);
+        let copy = self.find_copy(patch, &candidates)?;
         history.originals.extend(copy.map(|copy| (copy, commit.oid)));
         match (merge_trees(&mut self.objects, [patch[0], tip_tree, patch[1]]), copy) {
-            // Later commits have changed the lines of the copy.
-            (Err(MergeError::Conflict(_)), Some(_)) => Ok(None),
+            (Ok(tree), Some(_)) if tree == tip_tree => Ok(None),
+            (Ok(_) | Err(MergeError::Conflict(_)), Some(copy)) => {
+                self.check_copy(history, commit, copy, tip_tree).map(|()| None)
+            }
             (Err(error), _) => Err(error),
-            (Ok(tree), Some(_)) => self.check_equal_trees([tip_tree, tree]).map(|()| None),
             (Ok(tree), None) => {
                 self.check_repeated_edits(patch, [tip_tree, tree], &similar_commits)?;
+                self.check_renamed_edits(history, commit.oid, patch, [tip_tree, tree])?;
                 // Git drops a commit that becomes empty, and keeps one that was empty.
                 Ok((tree != tip_tree || patch[0] == patch[1]).then_some(tree))
             }
@@ -313,26 +321,39 @@ impl<'a> BatchBuilder<'a> {
         let source = &commits[commits.len() - 1];
         let mut copies = Vec::from_iter(history.originals.keys().copied());
         copies.sort_unstable();
-        for copy in copies {
-            if !self.ancestors.is_ancestor(&self.objects, &copy, &source.oid)? {
-                let (object_count, result) =
-                    (self.objects.count_objects(), self.rebase_commits(commits, history));
-                self.check_equal_trees([result?.1, merged_tree])?;
-                self.objects.truncate_objects(object_count);
-                return Ok(());
+        let new_commits =
+            Vec::from_iter(commits.iter().filter(|commit| !history.landed_oids.contains(&commit.oid)));
+        for copy in &copies {
+            if self.ancestors.is_ancestor(&self.objects, copy, &source.oid)? {
+                continue;
             }
+            self.check_partial_squashes(commits)?;
+            // A rebase would omit the edits of a merge commit, such as the resolution of a conflict.
+            if new_commits.iter().any(|commit| commit.parents.len() != 1) {
+                break;
+            }
+            let (object_count, result) =
+                (self.objects.count_objects(), self.rebase_commits(commits, history));
+            self.check_equal_trees([result?.1, merged_tree])?;
+            self.objects.truncate_objects(object_count);
+            return Ok(());
         }
-        let mut patches = vec![[base_tree, source.tree]];
-        for commit in commits.iter().filter(|commit| !history.landed_oids.contains(&commit.oid)) {
+        let mut patches = Vec::new();
+        for commit in new_commits {
             if let [parent] = &commit.parents[..] {
                 patches.push([self.objects.find_root_tree(parent)?, commit.tree]);
             }
         }
+        let (result, total_patch) =
+            ([self.objects.find_root_tree(&self.tip)?, merged_tree], [base_tree, source.tree]);
+        self.check_restored_edits(&copies, &patches, result)?;
+        self.check_renamed_edits(history, source.oid, total_patch, result)?;
+        patches.insert(0, total_patch);
         patches.dedup();
-        let result = [self.objects.find_root_tree(&self.tip)?, merged_tree];
         for patch in patches {
             let similar_commits = self.list_similar_commits(history, source.oid, patch)?;
             self.check_repeated_edits(patch, result, &similar_commits)?;
+            self.check_omitted_edits(patch, [base_tree, source.tree, merged_tree])?;
         }
         Ok(())
     }

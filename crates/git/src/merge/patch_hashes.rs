@@ -10,11 +10,12 @@ use super::tree_edits::{Version, get_tree, get_version, is_regular_file};
 use crate::Result;
 use crate::object::TreeDiff;
 
-/// A patch beyond these limits counts as a replacement of the root directory.
-const MAX_ENTRY_COUNT: usize = 4096;
+/// Bounds the memory of a commit in the index.
+pub(super) const MAX_INDEXED_ENTRY_COUNT: usize = 32;
+pub(super) const MAX_SEARCHED_ENTRY_COUNT: usize = 4096;
 const MAX_COMPARISON_COST: u64 = 64 << 20;
-/// A patch beyond this limit has no line hashes.
-const MAX_LINE_HASH_COUNT: usize = 4096;
+/// The files beyond this limit have no line hashes.
+const MAX_LINE_HASH_COUNT: usize = 1024;
 const ROOT_HASH: u64 = 0;
 
 /// The paths whose versions differ between two trees.
@@ -24,24 +25,40 @@ pub(super) struct ChangedPaths {
     others: Vec<(u64, [Version; 2])>,
 }
 
-/// Sorted hashes of the pairs of consecutive lines that a patch adds or removes. `None` matches all others.
-pub(super) type LineHashes = Option<Box<[u32]>>;
+/// Sorted hashes. A commit may have made an edit of a patch if its `index_hashes` have one of the patch's `search_hashes`.
+#[derive(Default)]
+pub(super) struct LineHashes {
+    pub index_hashes: Vec<u32>,
+    pub search_hashes: Vec<u32>,
+}
 
 impl ChangedPaths {
-    pub fn compare_trees(objects: &NewObjects<'_>, roots: [ObjectId; 2]) -> Result<Self> {
-        let replacement = || Self { directories: Vec::new(), others: vec![(ROOT_HASH, [None; 2])] };
+    /// A directory whose changed entries would exceed `max_entry_count` counts as replaced.
+    pub fn compare_trees(
+        objects: &NewObjects<'_>,
+        roots: [ObjectId; 2],
+        max_entry_count: usize,
+    ) -> Result<Self> {
         let (mut paths, initial_cost) =
             (Self { directories: Vec::new(), others: Vec::new() }, objects.budget.get_cost());
         let mut pending = Vec::from_iter((roots[0] != roots[1]).then_some((ROOT_HASH, roots)));
         while let Some((directory, [old, new])) = pending.pop() {
-            paths.directories.push(directory);
+            let remaining_count = max_entry_count.saturating_sub(paths.count_entries() + pending.len() + 1);
+            if objects.budget.get_cost() - initial_cost > MAX_COMPARISON_COST {
+                paths.others.push((directory, [None; 2]));
+                continue;
+            }
             let (old, new) = (objects.load_tree(Some(old))?, objects.load_tree(Some(new))?);
-            for change in TreeDiff::new(objects.reader.get_object_format(), &old, &new) {
-                let is_too_large = paths.directories.len() + paths.others.len() + pending.len()
-                    > MAX_ENTRY_COUNT
-                    || objects.budget.get_cost() - initial_cost > MAX_COMPARISON_COST;
-                // The merge reports a malformed tree if it needs that tree.
-                let (Ok(change), false) = (change, is_too_large) else { return Ok(replacement()) };
+            let changes =
+                TreeDiff::new(objects.reader.get_object_format(), &old, &new).take(remaining_count + 1);
+            // The merge reports a malformed tree if it needs that tree.
+            let changes = changes.collect::<Result<Vec<_>, _>>().ok();
+            let Some(changes) = changes.filter(|changes| changes.len() <= remaining_count) else {
+                paths.others.push((directory, [None; 2]));
+                continue;
+            };
+            paths.directories.push(directory);
+            for change in changes {
                 let Some(entry) = change.new.or(change.old) else { continue };
                 let hash = xxh3_64_with_seed(entry.name, directory);
                 let versions = [change.old, change.new].map(|entry| get_version(&entry?));
@@ -54,6 +71,10 @@ impl ChangedPaths {
         Ok(paths)
     }
 
+    pub fn count_entries(&self) -> usize {
+        self.directories.len() + self.others.len()
+    }
+
     /// Returns the keys under which an index stores the patch.
     pub fn list_index_keys(&self) -> Vec<u64> {
         self.others.iter().map(|(hash, _)| *hash).chain(self.directories.iter().map(|hash| !hash)).collect()
@@ -64,36 +85,75 @@ impl ChangedPaths {
         self.others.iter().flat_map(|(hash, _)| [*hash, !hash]).chain(self.directories.iter().copied())
     }
 
+    /// The hash of a path stands for any change of it, and its complement for a change without line hashes.
     pub fn compute_line_hashes(&self, objects: &NewObjects<'_>) -> Result<LineHashes> {
-        let (mut hashes, initial_cost) = (Vec::new(), objects.budget.get_cost());
-        for (path_hash, versions) in &self.others {
-            let [Some(old), Some(new)] = versions.map(|version| version.filter(is_regular_file)) else {
-                return Ok(None);
+        let (mut hashes, initial_cost, mut line_hash_count) =
+            (LineHashes::default(), objects.budget.get_cost(), 0);
+        let directories = self.directories.iter().map(|hash| (*hash, None));
+        for (path_hash, versions) in
+            directories.chain(self.others.iter().map(|(hash, pair)| (*hash, Some(*pair))))
+        {
+            let has_budget = objects.budget.get_cost() - initial_cost <= MAX_COMPARISON_COST;
+            let file_hashes = match versions {
+                None => Some(LineHashes::default()),
+                Some(versions) if has_budget => compute_file_hashes(objects, path_hash, versions)?,
+                Some(_) => None,
             };
-            let mut growths = HashMap::<u64, i32>::default();
-            for ((_, oid), sign) in [(old, -1), (new, 1)] {
-                let Some(text) = load_text(objects, &oid)?.filter(|_| old.0 == new.0) else {
-                    return Ok(None);
-                };
-                let (mut previous_hash, mut line_count) = (*path_hash, 0);
-                for line in split_lines(&text).chain([&b""[..]]) {
-                    *growths.entry(xxh3_64_with_seed(line, previous_hash)).or_default() += sign;
-                    (previous_hash, line_count) = (xxh3_64_with_seed(line, *path_hash), line_count + 1);
-                }
-                objects.budget.charge_cost(COST_PER_LINE * line_count)?;
-            }
-            let changes = growths.into_iter().filter(|(_, growth)| *growth != 0);
-            hashes.extend(changes.map(|(hash, growth)| if growth > 0 { hash } else { !hash } as u32));
-            if hashes.len() > MAX_LINE_HASH_COUNT
-                || objects.budget.get_cost() - initial_cost > MAX_COMPARISON_COST
+            hashes.index_hashes.push(path_hash as u32);
+            match file_hashes.filter(|file| line_hash_count + file.index_hashes.len() <= MAX_LINE_HASH_COUNT)
             {
-                return Ok(None);
+                Some(LineHashes { index_hashes, search_hashes }) => {
+                    line_hash_count += index_hashes.len();
+                    hashes.index_hashes.extend(index_hashes);
+                    hashes.search_hashes.extend(search_hashes.into_iter().chain([!path_hash as u32]));
+                }
+                None => {
+                    hashes.index_hashes.push(!path_hash as u32);
+                    hashes.search_hashes.push(path_hash as u32);
+                }
             }
         }
-        hashes.sort_unstable();
-        // Lines can move without a change of these pairs.
-        Ok((!hashes.is_empty()).then(|| hashes.into()))
+        hashes.index_hashes.sort_unstable();
+        hashes.search_hashes.sort_unstable();
+        Ok(hashes)
     }
+}
+
+/// Hashes the lines and the pairs of consecutive lines whose counts differ between two versions of a text file.
+///
+/// Many edits share a line such as `}`, so the search uses only the lines that one version lacks, if there are any.
+fn compute_file_hashes(
+    objects: &NewObjects<'_>,
+    path_hash: u64,
+    versions: [Version; 2],
+) -> Result<Option<LineHashes>> {
+    let [Some(old), Some(new)] = versions.map(|version| version.filter(is_regular_file)) else {
+        return Ok(None);
+    };
+    let [mut line_counts, mut pair_counts] = <[HashMap<u64, [u32; 2]>; 2]>::default();
+    for (side, (_, oid)) in [old, new].into_iter().enumerate() {
+        let Some(text) = load_text(objects, &oid)?.filter(|_| old.0 == new.0) else { return Ok(None) };
+        let (mut previous_hash, mut line_count) = (!path_hash, 0);
+        for line in split_lines(&text).chain([&b""[..]]) {
+            pair_counts.entry(xxh3_64_with_seed(line, previous_hash)).or_default()[side] += 1;
+            (previous_hash, line_count) = (xxh3_64_with_seed(line, path_hash), line_count + 1);
+            line_counts.entry(previous_hash).or_default()[side] += 1;
+        }
+        objects.budget.charge_cost(COST_PER_LINE * line_count)?;
+    }
+    let encode_change = |(hash, [old, new]): (&u64, &[u32; 2])| {
+        (old != new).then(|| if old < new { *hash } else { !hash } as u32)
+    };
+    let index_hashes = Vec::from_iter(line_counts.iter().chain(&pair_counts).filter_map(encode_change));
+    let unique_hashes = Vec::from_iter(
+        line_counts.iter().filter(|(_, counts)| counts.contains(&0)).filter_map(encode_change),
+    );
+    let search_hashes = match unique_hashes.is_empty() {
+        true => pair_counts.iter().filter_map(encode_change).collect(),
+        false => unique_hashes,
+    };
+    // Lines can move without a change of the pairs.
+    Ok((!search_hashes.is_empty()).then_some(LineHashes { index_hashes, search_hashes }))
 }
 
 pub(super) fn has_common_hash(left: &[u32], right: &[u32]) -> bool {

@@ -1,12 +1,38 @@
 //! Sources that continue commits which have landed before.
 
 use LandingMethod::{Merge, Rebase, Squash};
-use refquorum_git::ObjectKind;
+use refquorum_git::{FileChange, ObjectKind, build_commit};
 
 use super::*;
 
 fn commit_file(repository: &Repository, parent: ObjectId, path: &str, text: &str) -> ObjectId {
     repository.commit_files(Some(parent), &[(path, text)]).0
+}
+
+/// Commits with a distinct `message`. A text of `None` deletes its path.
+fn commit_edits(
+    repository: &Repository,
+    parent: ObjectId,
+    message: &str,
+    edits: &[(&str, Option<&str>)],
+) -> ObjectId {
+    let files = Vec::from_iter(edits.iter().filter_map(|(path, text)| Some((*path, (*text)?))));
+    let mut request = create_commit_request(Some(parent), &files);
+    let deleted_paths = edits.iter().filter(|(_, text)| text.is_none());
+    request
+        .changes
+        .extend(deleted_paths.map(|(path, _)| FileChange::Delete { path: path.as_bytes().into() }));
+    request.message = message.into();
+    let commit = build_commit(&repository.get_reader(), &request).unwrap();
+    repository.store_pack(commit.pack.into()).unwrap();
+    commit.oid
+}
+
+/// Returns a merge commit of `parents` with the tree of the commit `content`.
+fn commit_merge(repository: &Repository, parents: [ObjectId; 2], content: ObjectId) -> ObjectId {
+    let (tree, signature) = (read_tree(repository, &content), create_signature());
+    let data = refquorum_git::object::encode_commit(&tree, &parents, &signature, &signature, b"Merge\n");
+    repository.source.insert_object(ObjectKind::Commit, &data).unwrap()
 }
 
 /// Returns a repository, a commit whose `file` has the lines `a`, `b` and `c`, and a child of that commit.
@@ -176,14 +202,144 @@ fn rejects_a_squash_that_repeats_an_undone_edit_beside_a_new_one() {
 }
 
 #[test]
-fn skips_a_commit_in_the_middle_of_the_squash_of_another_source() {
+fn skips_a_part_of_a_squash_only_if_the_squash_has_its_edits() {
+    for (text, has_edit) in [("A\nb\nC\n", true), ("a\nb\nC\n", false), ("a\nB\nc\n", false)] {
+        let (repository, base, tip) = create_branch();
+        let first = commit_file(
+            &repository,
+            commit_file(&repository, base, "file", "0\nb\nc\n"),
+            "file",
+            "A\nb\nc\n",
+        );
+        let tip =
+            land_change(&repository, tip, commit_file(&repository, first, "file", text), Squash).unwrap();
+        let tip = commit_file(&repository, tip, "file", "a\nb\nc\n");
+        let result = land_change(&repository, tip, commit_file(&repository, first, "next", "text"), Rebase);
+        if has_edit {
+            let expected = commit_file(&repository, tip, "next", "text");
+            assert_eq!(read_tree(&repository, &result.unwrap()), read_tree(&repository, &expected));
+        } else {
+            assert_conflict(result);
+        }
+    }
+}
+
+#[test]
+fn rejects_a_source_that_is_stacked_before_the_last_100_commits_of_a_squash() {
+    let (repository, base, tip) = create_branch();
+    let first = commit_file(&repository, base, "counter", "0");
+    let second = commit_file(&repository, first, "file", "A\nb\nc\n");
+    let third = commit_file(&repository, second, "file", "a\nb\nc\n");
+    let last =
+        (0..100).fold(third, |parent, index| commit_file(&repository, parent, "steps", &index.to_string()));
+    let tip = land_change(&repository, tip, last, Squash).unwrap();
+    for method in [Rebase, Squash, Merge] {
+        let result = land_change(&repository, tip, commit_file(&repository, second, "next", "text"), method);
+        assert!(matches!(result, Err(MergeError::Conflict(_))), "result={result:?}");
+        land_change(&repository, tip, commit_file(&repository, last, "next", "text"), method).unwrap();
+    }
+}
+
+#[test]
+fn skips_a_copy_without_a_record_whose_lines_align_differently() {
+    let prefix = "#[test]\nfn t1() {\n    init();\n}\n\nx2\n    init();\n    init();\n#[test]\nfn t5() {\n    init();\n}\n";
+    let build_text = |other: &str, own: &str| format!("{prefix}{other}\n{own}x6\nx7\n\n\nx10\n");
+    let (other, own) =
+        ("#[test]\nfn t11() {\n    init();\n}\n\n", "fn f12() {\n    init();\n    run(12);\n}\n\n");
+    let repository = Repository::new(SHA1);
+    let base = repository.commit_files(None, &[("file", &build_text("", ""))]).0;
+    let first = commit_file(&repository, base, "file", &build_text("", own));
+    let tip = commit_edits(&repository, base, "Other", &[("file", Some(&build_text(other, "")))]);
+    let text = read_file(&repository, land_change(&repository, tip, first, Rebase).unwrap(), "file").unwrap();
+    let tip = commit_file(&repository, tip, "file", &text);
+    let tip = land_change(&repository, tip, commit_file(&repository, first, "next", "text"), Rebase).unwrap();
+    assert_eq!(read_file(&repository, tip, "file").unwrap(), text);
+}
+
+#[test]
+fn rejects_an_edit_that_the_branch_has_made_and_undone_after_a_rename() {
+    for message in ["Edit", "The edit of another agent"] {
+        let (repository, base, tip) = create_branch();
+        let tip = commit_edits(&repository, tip, "Rename", &[("file", None), ("renamed", Some("a\nb\nc\n"))]);
+        let [first, tip] =
+            [(base, "Edit", "file"), (tip, message, "renamed")].map(|(parent, message, path)| {
+                commit_edits(&repository, parent, message, &[(path, Some("A\nb\nc\n"))])
+            });
+        assert_eq!(land_change(&repository, tip, first, Squash).unwrap(), tip);
+        let tip = commit_file(&repository, tip, "renamed", "a\nb\nc\n");
+        for method in [Rebase, Squash, Merge] {
+            let result =
+                land_change(&repository, tip, commit_file(&repository, first, "next", "text"), method);
+            assert!(
+                matches!(&result, Err(MergeError::Conflict(paths)) if *paths == [b"renamed"]),
+                "result={result:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn rejects_an_undone_edit_whose_adjacent_line_has_changed() {
+    for message in ["Edit", "The edit of another agent"] {
+        let (repository, base, tip) = create_branch();
+        let [source, tip] = [(base, "Edit"), (tip, message)].map(|(parent, message)| {
+            commit_edits(&repository, parent, message, &[("file", Some("A\nb\nc\n"))])
+        });
+        let tip =
+            commit_file(&repository, commit_file(&repository, tip, "file", "a\nb\nc\n"), "file", "a\nB\nc\n");
+        assert_conflict(land_change(&repository, tip, source, Rebase));
+    }
+}
+
+#[test]
+fn skips_a_copy_without_a_record_whose_new_file_was_renamed() {
+    let (repository, base, tip) = create_branch();
+    let [first, tip] = [base, tip].map(|parent| commit_file(&repository, parent, "new", "content\n"));
+    let tip = commit_edits(&repository, tip, "Rename", &[("new", None), ("renamed", Some("content\n"))]);
+    let [source, expected] = [first, tip].map(|parent| commit_file(&repository, parent, "next", "text"));
+    let tip = land_change(&repository, tip, source, Rebase).unwrap();
+    assert_eq!(read_tree(&repository, &tip), read_tree(&repository, &expected));
+}
+
+#[test]
+fn squashes_a_stacked_source_that_has_resolved_a_conflict_by_a_merge() {
+    let (repository, base, _) = create_branch();
+    let lower = commit_file(&repository, base, "library", "text");
+    let [upper, tip] =
+        [(lower, "1\n"), (base, "2\n")].map(|(parent, text)| commit_file(&repository, parent, "file", text));
+    let source = commit_merge(&repository, [upper, tip], commit_file(&repository, upper, "file", "3\n"));
+    let tip = land_change(&repository, tip, lower, Rebase).unwrap();
+    for method in [Squash, Merge] {
+        let oid = land_change(&repository, tip, source, method).unwrap();
+        assert_eq!(read_tree(&repository, &oid), read_tree(&repository, &source));
+    }
+}
+
+#[test]
+fn rejects_a_squash_that_restores_a_reverted_commit_after_a_pull() {
     let (repository, base, tip) = create_branch();
     let first = commit_file(&repository, base, "file", "A\nb\nc\n");
-    let tip =
-        land_change(&repository, tip, commit_file(&repository, first, "file", "a\nb\nC\n"), Squash).unwrap();
-    let tip = land_change(&repository, tip, commit_file(&repository, first, "next", "text"), Rebase).unwrap();
-    assert_eq!(
-        ["file", "next"].map(|path| read_file(&repository, tip, path).unwrap()),
-        ["a\nb\nC\n", "text"]
-    );
+    let tip = land_change(&repository, tip, first, Squash).unwrap();
+    let (pull, reverted_tip) =
+        (commit_merge(&repository, [first, tip], tip), commit_file(&repository, tip, "file", "a\nb\nc\n"));
+    let source =
+        commit_file(&repository, commit_merge(&repository, [first, reverted_tip], tip), "next", "text");
+    for method in [Squash, Merge] {
+        assert_conflict(land_change(&repository, reverted_tip, source, method));
+    }
+    // A new commit of the source may make the edit again.
+    let source = commit_merge(&repository, [pull, reverted_tip], reverted_tip);
+    let oid =
+        land_change(&repository, reverted_tip, commit_file(&repository, source, "file", "A\nb\nc\n"), Squash);
+    assert_eq!(read_file(&repository, oid.unwrap(), "file").unwrap(), "A\nb\nc\n");
+}
+
+#[test]
+fn rejects_a_squash_that_would_omit_the_revert_of_a_dropped_commit() {
+    let (repository, base, tip) = create_branch();
+    let [first, tip] = [base, tip].map(|parent| commit_file(&repository, parent, "file", "A\nb\nc\n"));
+    assert_eq!(land_change(&repository, tip, first, Rebase).unwrap(), tip);
+    for text in ["a\nb\nc\n", "a\nb\nC\n"] {
+        assert_conflict(land_change(&repository, tip, commit_file(&repository, first, "file", text), Squash));
+    }
 }

@@ -203,3 +203,42 @@ fn rebases_a_change_of_many_files_across_many_commits() {
     let oid = land_change(&repository, tip, commit_root(&[base], new, 0), Rebase).unwrap();
     assert_eq!(read_tree(&repository, &oid), read_tree(&repository, &commit_root(&[], new, 2000)));
 }
+
+#[test]
+fn rebases_many_commits_of_a_file_that_the_branch_has_changed_often() {
+    let repository = Repository::new(SHA1);
+    let format_function =
+        |name: &str| format!("int {name}() {{\n    log(\"{name}\");\n    return {name};\n}}\n\n");
+    let functions = Vec::from_iter((0..1600).map(|index| format_function(&format!("f{index}"))));
+    let commit_text = |parents: &[ObjectId], functions: &[String], name: &str| {
+        let file = store_file(&repository, &functions.concat());
+        let entries = [("file".into(), file), (name.into(), store_file(&repository, name))];
+        store_commit(&repository, store_directory(&repository, entries), parents, name)
+    };
+    let base = commit_text(&[], &functions, "base");
+    let [tip, source] = [0..100, 120..140].map(|indexes| {
+        let mut functions = functions.clone();
+        indexes.fold(base, |parent, index| {
+            functions[10 * index] += &format_function(&format!("new{index}"));
+            commit_text(&[parent], &functions, &format!("new{index}"))
+        })
+    });
+    let oid = land_change(&repository, tip, source, Rebase).unwrap();
+    assert_eq!(read_file(&repository, oid, "file").unwrap().matches("int new").count(), 120);
+}
+
+#[test]
+fn bounds_the_indexed_size_of_a_commit_with_many_paths() {
+    let repository = Repository::new(SHA1);
+    let directories = ["0", "1"].map(|text| {
+        let file = store_file(&repository, text);
+        store_directory(&repository, (0..4000).map(|index| (format!("{index}"), file)))
+    });
+    let roots = directories.map(|directory| store_directory(&repository, [("data".into(), directory)]));
+    let base = store_commit(&repository, roots[0], &[], "Base");
+    let tip =
+        (1..=500).fold(base, |parent, index| store_commit(&repository, roots[index % 2], &[parent], "Edit"));
+    let sources =
+        ["notes", "data/notes"].map(|path| repository.commit_files(Some(base), &[(path, "text")]).0);
+    apply_sources(&repository, 32 << 20, tip, &sources).unwrap();
+}

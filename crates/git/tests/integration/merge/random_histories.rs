@@ -52,15 +52,30 @@ pub(super) fn land_with_git(
     is_success
 }
 
-/// Rebases only the commits of `source` that no element of `landed_sources` reaches, and returns whether that succeeds.
+/// Rebases only the commits of `source` that have not landed, and returns whether that succeeds.
+///
+/// `landings` has each landed source, and its commit if it was squashed. A part of such a source has landed only if that
+/// commit has its edits.
 fn rebase_new_commits(
     git: &GitDirectory,
     tip: ObjectId,
     source: ObjectId,
-    landed_sources: &[String],
+    landings: &[(ObjectId, Option<ObjectId>)],
 ) -> bool {
-    let upstream = git.run_git(&format!("merge-base {source} {}", landed_sources.join(" ")));
-    git.try_git(&format!("rebase -q --onto {tip} {} {source}", upstream.trim()), b"").status.success()
+    let find_base = |oids: &str| git.run_git(&format!("merge-base {source} {oids}")).trim().to_owned();
+    let mut upstream = landings[0].0.to_string();
+    for (landed_source, squash) in landings {
+        let next = find_base(&format!("{upstream} {landed_source}"));
+        let has_edits = |squash: ObjectId| {
+            let output = git.try_git(&format!("merge-tree --merge-base={upstream} {squash} {next}"), b"");
+            let tree = git.resolve_name(&format!("{squash}^{{tree}}"));
+            output.status.success() && output.stdout.starts_with(tree.to_string().as_bytes())
+        };
+        if next == landed_source.to_string() || squash.is_none_or(has_edits) {
+            upstream = next;
+        }
+    }
+    git.try_git(&format!("rebase -q --onto {tip} {upstream} {source}"), b"").status.success()
 }
 
 #[test]
@@ -73,7 +88,7 @@ fn lands_batches_like_single_changes_and_like_git() {
         let (mut generator, mut cache) = (Generator::new(seed), AncestorCache::default());
         let files = generator.generate_files(24);
         let mut tip = files.commit_files(&repository, &[], &format!("Base {seed}"));
-        let mut landed_sources = vec![tip.to_string()];
+        let mut landings = vec![(tip, None)];
         // A change continues any earlier one, which may have landed by any method or not at all.
         let (mut sources, mut changes) = (vec![(tip, files)], Vec::new());
         for change_index in 0..12 {
@@ -111,13 +126,14 @@ fn lands_batches_like_single_changes_and_like_git() {
                 let actual = Some(describe_history(&oid.to_string()));
                 // Git applies a commit again if it was empty or squashed, or if its first rebase has changed its context.
                 if actual != expected && change.method == LandingMethod::Rebase {
-                    let is_clean = rebase_new_commits(&git, tip, change.source, &landed_sources);
+                    let is_clean = rebase_new_commits(&git, tip, change.source, &landings);
                     assert_eq!(actual, is_clean.then(|| describe_history("HEAD")), "{context}");
                     different_count += 1;
                 } else {
                     assert_eq!(actual, expected, "{context}");
                 }
-                landed_sources.extend((oid != tip).then(|| change.source.to_string()));
+                let squash = (change.method == LandingMethod::Squash).then_some(oid);
+                landings.extend((oid != tip).then_some((change.source, squash)));
                 (tip, landed_count) = (oid, landed_count + 1);
             }
         }
