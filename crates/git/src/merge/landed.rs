@@ -195,25 +195,36 @@ impl BatchBuilder<'_> {
         Ok(similar_commits)
     }
 
-    /// Fails unless `tip_tree` has the edits of `copy`, which has the patch of `commit`, or has replaced them.
+    /// Fails unless `tip_tree` has the edits of `commit`, or has replaced them. `copy` is the result of `patch` on the
+    /// branch, and `result` is that on `tip_tree`.
     pub(super) fn check_copy(
         &mut self,
         history: &mut SourceHistory,
-        commit: &CommitSummary,
+        (commit, patch): (&CommitSummary, Patch),
         copy: ObjectId,
         tip_tree: ObjectId,
+        result: MergeResult<ObjectId>,
     ) -> MergeResult<()> {
         let [old, new] = self.load_patch(copy)?;
-        let tree = match merge_trees(&mut self.objects, [old, tip_tree, new]) {
-            // Later commits have changed these lines. The commit of another author may be newer than those.
-            Err(error @ MergeError::Conflict(_)) => {
+        // A diff can align repeated lines so that `result` has an edit twice. Without the copy, it has no such choice.
+        match self.probe_tree(|builder| {
+            let reverted_tree = merge_trees(&mut builder.objects, [new, tip_tree, old])?;
+            merge_trees(&mut builder.objects, [patch[0], reverted_tree, patch[1]])
+        }) {
+            Ok(tree) if tree == tip_tree => return Ok(()),
+            Ok(_) | Err(MergeError::Conflict(_)) => {}
+            Err(error) => return Err(error),
+        }
+        let tree = match result {
+            Ok(tree) => tree,
+            // Later commits have changed these lines. A commit with another author line or message may be newer.
+            Err(error) => {
                 if load_summary(&self.objects, copy)?.fingerprint != commit.fingerprint {
                     return Err(error);
                 }
                 let reverts = self.list_similar_commits(history, commit.oid, [new, old])?;
                 return self.find_copy([new, old], &reverts)?.map_or(Ok(()), |_| Err(error));
             }
-            result => result?,
         };
         let (objects, mut conflicts) = (&self.objects, Conflicts::default());
         let mut renames = RenameSearch::new(new, tip_tree);

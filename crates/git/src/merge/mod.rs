@@ -263,8 +263,8 @@ impl<'a> BatchBuilder<'a> {
         history.originals.extend(copy.map(|copy| (copy, commit.oid)));
         match (merge_trees(&mut self.objects, [patch[0], tip_tree, patch[1]]), copy) {
             (Ok(tree), Some(_)) if tree == tip_tree => Ok(None),
-            (Ok(_) | Err(MergeError::Conflict(_)), Some(copy)) => {
-                self.check_copy(history, commit, copy, tip_tree).map(|()| None)
+            (result @ (Ok(_) | Err(MergeError::Conflict(_))), Some(copy)) => {
+                self.check_copy(history, (commit, patch), copy, tip_tree, result).map(|()| None)
             }
             (Err(error), _) => Err(error),
             (Ok(tree), None) => {

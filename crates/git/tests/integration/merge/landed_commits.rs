@@ -343,3 +343,11 @@ fn rejects_a_squash_that_would_omit_the_revert_of_a_dropped_commit() {
         assert_conflict(land_change(&repository, tip, commit_file(&repository, first, "file", text), Squash));
     }
 }
+
+#[test]
+fn rejects_a_commit_whose_copy_has_only_one_of_its_edits_if_the_other_is_undone() {
+    let (repository, base, tip) = create_branch();
+    let texts = ["A\nb\nc\n", "A\nb\nC\n", "a\nb\nC\n"];
+    let tip = texts.iter().fold(tip, |parent, text| commit_file(&repository, parent, "file", text));
+    assert_conflict(land_change(&repository, tip, commit_file(&repository, base, "file", texts[1]), Rebase));
+}
