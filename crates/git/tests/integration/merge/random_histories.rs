@@ -141,3 +141,18 @@ fn lands_batches_like_single_changes_and_like_git() {
     println!("clean_count={clean_count}, landed_count={landed_count}, different_count={different_count}");
     assert!(landed_count > clean_count * 3 / 4);
 }
+
+#[test]
+fn expects_the_rebase_of_a_commit_whose_edit_a_squash_lacks() {
+    let (repository, git) = (Repository::new(SHA1), GitDirectory::init_repository(SHA1));
+    let commit_file = |parent, path, text| repository.commit_files(parent, &[(path, text)]).0;
+    let base = commit_file(None, "file", "a\nb\nc\n");
+    let first = commit_file(Some(base), "file", "A\nb\nc\n");
+    let [squashed, source] =
+        [("file", "a\nb\nC\n"), ("next", "text")].map(|(path, text)| commit_file(Some(first), path, text));
+    let tip = land_change(&repository, base, squashed, LandingMethod::Squash).unwrap();
+    git.pipe_git("unpack-objects --strict", &repository.generate_pack(&[tip, squashed, source], &[]));
+    git.run_git(&format!("checkout -q --detach {tip}"));
+    assert!(rebase_new_commits(&git, tip, source, &[(base, None), (squashed, Some(tip))]));
+    assert_eq!(git.pipe_git("show HEAD:file", b""), b"A\nb\nC\n");
+}
