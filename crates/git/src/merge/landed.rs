@@ -3,6 +3,8 @@
 //! A record in a commit of the branch proves that a source has landed. A commit of the branch with the same patch does
 //! not: if its edit has been undone since, the source may be older or newer than that decision, which is a conflict.
 
+use std::collections::hash_map::Entry;
+
 use refquorum_types::ObjectId;
 
 use super::ancestors::{CommitSummary, MAX_RECORDED_COMMIT_COUNT, load_summary};
@@ -68,8 +70,8 @@ impl BatchBuilder<'_> {
                 let mut copies = Vec::from_iter(self.ancestors.iterate_recorded_copies(&commit.oid));
                 copies.sort_unstable();
                 for copy in copies {
-                    if !sources_by_copy.contains_key(&copy) {
-                        sources_by_copy.insert(copy, load_summary(&self.objects, copy)?.landed_sources);
+                    if let Entry::Vacant(entry) = sources_by_copy.entry(copy) {
+                        entry.insert(load_summary(&self.objects, copy)?.landed_sources);
                     }
                     if sources_by_copy[&copy][0] == commit.oid {
                         complete_oids.insert(commit.oid);
