@@ -139,7 +139,7 @@ fn compute_file_hashes(
             (previous_hash, line_count) = (xxh3_64_with_seed(line, path_hash), line_count + 1);
             line_counts.entry(previous_hash).or_default()[side] += 1;
         }
-        objects.budget.charge_cost(COST_PER_LINE * line_count)?;
+        objects.budget.charge_cost(2 * COST_PER_LINE * line_count)?;
     }
     let encode_change = |(hash, [old, new]): (&u64, &[u32; 2])| {
         (old != new).then(|| if old < new { *hash } else { !hash } as u32)

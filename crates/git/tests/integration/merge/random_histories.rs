@@ -71,7 +71,7 @@ fn rebase_new_commits(
             let tree = git.resolve_name(&format!("{squash}^{{tree}}"));
             output.status.success() && output.stdout.starts_with(tree.to_string().as_bytes())
         };
-        if next == landed_source.to_string() || squash.is_none_or(has_edits) {
+        if git.resolve_name(&next) == *landed_source || squash.is_none_or(has_edits) {
             upstream = next;
         }
     }
