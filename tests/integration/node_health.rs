@@ -193,3 +193,50 @@ fn removed_node_refuses_to_describe_the_cluster() {
         });
     }
 }
+
+#[test]
+fn removal_through_the_removed_node_succeeds() {
+    let cluster = TestCluster::start_private(&["--sites=east=3,west=2,far=1", "--set=group_count=4"]);
+    cluster.run_admin("cluster drain east-1");
+    let url = &cluster.description.nodes.iter().find(|node| node.name == EAST_1).unwrap().url;
+    let mut command = create_command(&["cluster", "remove", EAST_1, "--url", url]);
+    let output = expect_success(command.env("REFQUORUM_TOKEN", cluster.sign_admin_token()));
+    assert_contains(&output, "east-1 is removed");
+    wait_until("five nodes remain", || {
+        read_json(&cluster, WEST_1, "cluster")["nodes"].as_array().unwrap().len() == 5
+    });
+}
+
+#[test]
+fn wait_for_a_node_ignores_the_stalled_disk_of_another() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let _node = stall_disk(&cluster, FAR_1, EAST_1);
+    assert_contains(&cluster.run_admin("cluster wait west-1 --timeout 1min"), "stalled");
+    let output = cluster.create_admin_command("cluster wait far-1 --timeout 1s").output().unwrap();
+    assert!(!output.status.success(), "far-1 is not ready");
+}
+
+#[test]
+fn serving_probe_counts_a_stalled_voter() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let _node = stall_disk(&cluster, FAR_1, WEST_1);
+    cluster.kill_nodes(&[EAST_1, EAST_2]);
+    for name in [EAST_1, EAST_2] {
+        wait_for_stop_cause(&cluster, WEST_1, WEST_2, &format!("{name} is unreachable"));
+    }
+    assert_eq!(get_probe_status(&cluster, WEST_1, "/servingz"), 200);
+    assert_eq!(get_probe_status(&cluster, FAR_1, "/servingz"), 503);
+}
+
+#[test]
+fn ticket_redemption_does_not_wait_for_a_stalled_disk() {
+    /// The time for which the two rounds of requests would wait for the stalled peer.
+    const GRANT_TIMEOUTS: Duration = Duration::from_secs(10);
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let _node = stall_disk(&cluster, FAR_1, EAST_1);
+    cluster.shut_down_node(EAST_1).unwrap();
+    let start_time = Instant::now();
+    cluster.reboot_node(EAST_1).unwrap();
+    wait_until("the ticket is redeemed", || cluster.read_log(EAST_1).contains("the peers have granted"));
+    assert!(start_time.elapsed() < GRANT_TIMEOUTS, "elapsed={:?}", start_time.elapsed());
+}

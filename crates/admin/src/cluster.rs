@@ -28,7 +28,7 @@ pub enum ClusterCommand {
     Status,
     /// Wait until every seat has its final occupant and votes
     Wait {
-        /// Wait until these nodes are ready members, and not for other nodes that are unreachable. A new node joins by itself when it starts
+        /// Wait until these nodes are ready members, and not for other nodes that are unreachable or stalled. A new node joins by itself when it starts
         #[arg(value_name = "NODE", value_parser = parse_node_name)]
         node_names: Vec<String>,
         #[command(flatten)]
@@ -258,18 +258,20 @@ impl ClusterStatus {
     }
 
     /// Returns whether `expected_names` are ready and have no incoming seat, and the cluster cannot settle because
-    /// other nodes with seats are unreachable.
+    /// other nodes with seats are unreachable or have stalled disks.
     fn awaits_only_other_nodes(&self, expected_names: &[String]) -> bool {
         let is_complete = |node: &NodeStatus| {
             let counts =
                 node.report.as_ref().map(|report| (report.voting_seat_count, report.incoming_seat_count));
             node.get_health() == "ready" && counts == Some((node.seat_count, 0))
         };
+        let is_unavailable =
+            |node: &NodeStatus| node.report.as_ref().is_none_or(|report| report.has_stalled_disk);
         !expected_names.is_empty()
             && expected_names
                 .iter()
                 .all(|name| self.nodes.iter().any(|node| node.name == *name && is_complete(node)))
-            && self.nodes.iter().any(|node| node.seat_count > 0 && node.report.is_none())
+            && self.nodes.iter().any(|node| node.seat_count > 0 && is_unavailable(node))
     }
 
     /// Describes the nodes that are not ready although they hold seats or are in `expected_names`.
@@ -364,11 +366,19 @@ fn read_status(client: &Client, timeout: Option<Duration>) -> Result<Value> {
     )
 }
 
-/// Returns the first settled status with at least `min_map_version` in which `node_names` are ready.
+/// Returns whether `error` is the refusal of `node_name` to describe a cluster whose map does not list it.
+fn is_refusal_of_removed_node(error: &anyhow::Error, node_name: &str) -> bool {
+    let cause = format!("node {node_name:?} is not in the cluster map");
+    matches!(error.downcast_ref(), Some(RequestError::Status { status: 503, message, .. }) if message.contains(&cause))
+}
+
+/// Returns the first settled status with at least `min_map_version` in which `node_names` are ready. Ends with the
+/// refusal of `removed_name` if no other node answers.
 fn wait_until_settled(
     client: &Client,
     min_map_version: u64,
     node_names: &[String],
+    removed_name: Option<&str>,
     wait: &WaitArguments,
 ) -> Result<Value> {
     let style = ProgressStyle::with_template("{bar:40} {pos}/{len} seats, {elapsed}, {wide_msg}")?;
@@ -382,6 +392,9 @@ fn wait_until_settled(
             client,
             wait.timeout.map(|timeout| timeout.saturating_sub(start_time.elapsed())),
         ) {
+            Err(error) if removed_name.is_some_and(|name| is_refusal_of_removed_node(&error, name)) => {
+                return Err(error);
+            }
             Err(error) if awaits_answer && error.downcast_ref().is_some_and(RequestError::is_unavailable) => {
                 ensure!(is_within_timeout(), "the cluster has not settled within --timeout: {error}");
                 bar.set_message(error.to_string());
@@ -418,10 +431,14 @@ pub(crate) fn run_cluster_command(client: &Client, output: Output, command: Clus
     let describe_change = |method, suffix: &str, NodeChange { node_name, change }| {
         (method, format!("cluster/nodes/{node_name}{suffix}"), Value::Null, change)
     };
+    let removed_name = match &command {
+        ClusterCommand::Remove(node) => Some(node.node_name.clone()),
+        _ => None,
+    };
     let (method, path, request, change) = match command {
         ClusterCommand::Status => return print_status(output, &client.get_json("cluster")?),
         ClusterCommand::Wait { node_names, wait } => {
-            return print_status(output, &wait_until_settled(client, 0, &node_names, &wait)?);
+            return print_status(output, &wait_until_settled(client, 0, &node_names, None, &wait)?);
         }
         ClusterCommand::Upgrade => {
             let response: Value = client.call_api(Method::POST, "cluster/upgrade", &Value::Null)?;
@@ -461,7 +478,15 @@ pub(crate) fn run_cluster_command(client: &Client, output: Output, command: Clus
         return output.print_result(&response, format_args!("committed map version {map_version}"));
     }
     eprintln!("committed map version {map_version}; waiting until the cluster has settled");
-    print_status(output, &wait_until_settled(client, map_version, &[], &change.wait)?)
+    match (wait_until_settled(client, map_version, &[], removed_name.as_deref(), &change.wait), removed_name)
+    {
+        // The node held no seat, so its removal is complete with the commit.
+        (Err(error), Some(name)) if is_refusal_of_removed_node(&error, &name) => output.print_result(
+            &response,
+            format_args!("{name} is removed; `refquorum cluster status` needs the URL of another node"),
+        ),
+        (result, _) => print_status(output, &result?),
+    }
 }
 
 #[cfg(test)]

@@ -78,7 +78,7 @@ impl PeerConnectivity {
 struct MajorityInputs {
     view_revision: u64,
     vote_revision: u64,
-    available_peers: Vec<NodeId>,
+    responsive_peers: Vec<NodeId>,
 }
 
 /// The last result of `NodeContext::list_groups_without_majority`, which each heartbeat and `/servingz` need.
@@ -191,7 +191,8 @@ impl NodeContext {
         self.membership.get_map().is_none_or(|map| 2 * group_count > map.groups.len())
     }
 
-    /// Returns the groups of which fewer than three voters are available to this node.
+    /// Returns the groups of which this node reaches fewer than three voters. One with a stalled disk counts, because
+    /// it still answers reads.
     fn list_groups_without_majority(&self) -> Arc<[Group]> {
         let (view, peers) = (self.membership.view.load(), &self.membership.peers);
         let Some(map) = &view.state.map else { return Arc::default() };
@@ -199,21 +200,21 @@ impl NodeContext {
         let inputs = MajorityInputs {
             view_revision: view.revision,
             vote_revision: peers.vote_revision.load(Ordering::Acquire),
-            available_peers: nodes
-                .filter(|node| *node != self.node_id && self.is_node_available(*node))
+            responsive_peers: nodes
+                .filter(|node| *node != self.node_id && self.is_node_responsive(*node))
                 .collect(),
         };
         if let Some((_, groups)) = self.majority_cache.0.lock().as_ref().filter(|(old, _)| *old == inputs) {
             return groups.clone();
         }
         let reports = peers.reports.read();
-        let available_reports: HashMap<_, _> = (inputs.available_peers.iter())
+        let responsive_reports: HashMap<_, _> = (inputs.responsive_peers.iter())
             .filter_map(|node| Some((*node, reports.get(node)?)))
             .filter(|(_, (_, class))| *class != ReportClass::ForeignCluster)
             .collect();
         let is_voter = |id, node| match node == self.node_id {
             true => view.voting_groups.contains_group(id),
-            false => available_reports.get(&node).is_some_and(|(report, _)| report.is_voting(id)),
+            false => responsive_reports.get(&node).is_some_and(|(report, _)| report.is_voting(id)),
         };
         let groups = map.iterate_groups().filter(|(id, group)| {
             group.seats.iter().filter(|seat| is_voter(*id, seat.node)).count() < QUORUM_SIZE

@@ -18,8 +18,10 @@ use crate::rpc::{Rpc, RpcResult, Service};
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The time in which running peers connect and complete two rounds. A node keeps its continuity id for that long.
 const GRACE_PERIOD: Duration = Duration::from_secs(2);
-/// The time for which a group that a merge would restore waits for the machines that are still booting.
-const BOOT_TIMEOUT: Duration = Duration::from_secs(15);
+/// The time for which a group that a merge would restore waits for the last machine.
+const SHORT_BOOT_TIMEOUT: Duration = Duration::from_secs(15);
+/// The same while several machines are absent. It covers the differences between the boot times of servers.
+const LONG_BOOT_TIMEOUT: Duration = Duration::from_secs(300);
 pub(super) const REDEMPTION_JOB: JobSpec = JobSpec::new("ticket_redemption");
 
 /// The response follows the sync of the grant.
@@ -42,8 +44,9 @@ impl Rpc for GrantTicket {
 #[derive(Default)]
 pub(super) struct DiscardTimes {
     immediate_since: Option<Instant>,
-    /// Covers both kinds of advice.
-    delayed_since: Option<Instant>,
+    /// Each of these also covers the advice with a shorter timeout.
+    short_timeout_since: Option<Instant>,
+    long_timeout_since: Option<Instant>,
 }
 
 impl DiscardTimes {
@@ -53,8 +56,11 @@ impl DiscardTimes {
             *since = is_advised.then(|| since.unwrap_or_else(Instant::now));
             since.is_some_and(|time| time.elapsed() >= timeout)
         };
+        let has_short_timeout =
+            matches!(step, RedemptionStep::Discard | RedemptionStep::DiscardAfterShortTimeout);
         update_time(&mut self.immediate_since, step == RedemptionStep::Discard, GRACE_PERIOD)
-            | update_time(&mut self.delayed_since, step != RedemptionStep::Retry, BOOT_TIMEOUT)
+            | update_time(&mut self.short_timeout_since, has_short_timeout, SHORT_BOOT_TIMEOUT)
+            | update_time(&mut self.long_timeout_since, step != RedemptionStep::Retry, LONG_BOOT_TIMEOUT)
     }
 }
 
@@ -80,9 +86,13 @@ impl MembershipDriver {
 
     async fn request_grants(self: &Arc<Self>, ticket: &ShutdownTicket) -> GrantResponses {
         let requests = ticket.build_requests(self.get_process_nonce());
-        let requests: Vec<_> = requests.filter(|(peer, _)| self.context.is_node_responsive(*peer)).collect();
+        let requests: Vec<_> = requests.filter(|(peer, _)| self.context.is_node_available(*peer)).collect();
         let calls = requests.into_iter().map(|(peer, request)| async move {
-            Some((peer, self.call_node(peer, GrantTicket(request)).await.ok()?))
+            tokio::select! {
+                biased;
+                result = self.call_node(peer, GrantTicket(request)) => Some((peer, result.ok()?)),
+                _ = self.context.wait_until_unavailable(peer) => None,
+            }
         });
         join_all(calls).await.into_iter().flatten().collect()
     }

@@ -20,6 +20,14 @@ struct NodeSummary {
     voting_groups: Vec<GroupId>,
 }
 
+/// The longest timeout that expires before the next boot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum ExpiredTimeout {
+    None,
+    Short,
+    Long,
+}
+
 #[derive(Clone)]
 struct Model {
     map: Arc<ClusterMap>,
@@ -142,13 +150,14 @@ impl Model {
     }
 
     /// All running nodes decide at once, as the grace period lets them.
-    fn run_until_stable(&mut self, has_timed_out: bool) {
+    fn run_until_stable(&mut self, timeout: ExpiredTimeout) {
         loop {
             self.merge_seats();
             let steps = self.reports.keys().filter_map(|node| Some((*node, self.select_step(*node)?)));
             let is_due = |step| match step {
                 RedemptionStep::Redeem | RedemptionStep::Discard => true,
-                RedemptionStep::DiscardAfterTimeout => has_timed_out,
+                RedemptionStep::DiscardAfterShortTimeout => timeout >= ExpiredTimeout::Short,
+                RedemptionStep::DiscardAfterLongTimeout => timeout == ExpiredTimeout::Long,
                 RedemptionStep::Retry => false,
             };
             let steps: Vec<_> = steps.filter(|(_, step)| is_due(*step)).collect();
@@ -164,16 +173,20 @@ impl Model {
         }
     }
 
-    /// Checks the end of every boot order of `nodes`. With `is_slow`, the timeout expires after each boot.
+    fn boot_machine(&mut self, node: NodeId) {
+        self.edit_state(node, |state, id| state.handle_start(node, Continuity::Unverified, id));
+    }
+
+    /// Checks the end of every boot order of `nodes`. `timeout` expires after each boot, and the short one after the last.
     fn check_boot_orders(
         mut self,
         nodes: &[NodeId],
-        is_slow: bool,
+        timeout: ExpiredTimeout,
         is_expected_to_serve: &impl Fn(&Self, GroupId) -> bool,
         visited_states: &mut BTreeSet<Vec<NodeSummary>>,
     ) {
         let stopped_nodes = Vec::from_iter(nodes.iter().filter(|node| !self.reports.contains_key(node)));
-        self.run_until_stable(is_slow || stopped_nodes.is_empty());
+        self.run_until_stable(if stopped_nodes.is_empty() { ExpiredTimeout::Short } else { timeout });
         let describe_node = |node: &NodeId| {
             let view = &self.views[node];
             NodeSummary {
@@ -190,12 +203,12 @@ impl Model {
         }
         for (group, _) in self.map.iterate_groups().filter(|_| stopped_nodes.is_empty()) {
             let is_correct = self.has_majority(group) || !is_expected_to_serve(&self, group);
-            assert!(is_correct, "group={} has no majority, is_slow={is_slow}", group.0);
+            assert!(is_correct, "group={} has no majority, timeout={timeout:?}", group.0);
         }
         for node in stopped_nodes {
             let mut next = self.clone();
-            next.edit_state(*node, |state, id| state.handle_start(*node, Continuity::Unverified, id));
-            next.check_boot_orders(nodes, is_slow, is_expected_to_serve, visited_states);
+            next.boot_machine(*node);
+            next.check_boot_orders(nodes, timeout, is_expected_to_serve, visited_states);
         }
     }
 
@@ -206,8 +219,8 @@ impl Model {
         is_expected_to_serve: impl Fn(&Self, GroupId) -> bool,
     ) {
         self.shut_down_machines(nodes, absent_node);
-        for is_slow in [false, true] {
-            self.clone().check_boot_orders(nodes, is_slow, &is_expected_to_serve, &mut BTreeSet::new());
+        for timeout in [ExpiredTimeout::None, ExpiredTimeout::Short, ExpiredTimeout::Long] {
+            self.clone().check_boot_orders(nodes, timeout, &is_expected_to_serve, &mut BTreeSet::new());
         }
     }
 }
@@ -232,5 +245,27 @@ fn site_reboot_serves_every_group_beside_a_node_that_has_just_failed() {
         for absent_name in ["west-1", "far-1"] {
             model.clone().check_reboot(&nodes, NodeId::from_name(absent_name), |_, _| true);
         }
+    }
+}
+
+#[test]
+fn first_machines_keep_their_tickets_until_the_long_timeout() {
+    let mut model = Model::create_cluster([6, 6, 3], 64);
+    let first_nodes = model.map.list_members(SYSTEM_GROUP);
+    let mut late_nodes =
+        Vec::from_iter(model.views.keys().copied().filter(|node| !first_nodes.contains(node)));
+    let absent_node = late_nodes.remove(0);
+    model.shut_down_machines(&Vec::from_iter(first_nodes.iter().chain(&late_nodes).copied()), absent_node);
+    first_nodes.iter().for_each(|node| model.boot_machine(*node));
+    model.run_until_stable(ExpiredTimeout::Short);
+
+    let mut timed_out_model = model.clone();
+    timed_out_model.run_until_stable(ExpiredTimeout::Long);
+    assert!(timed_out_model.has_majority(SYSTEM_GROUP));
+
+    late_nodes.iter().for_each(|node| model.boot_machine(*node));
+    model.run_until_stable(ExpiredTimeout::None);
+    for (group, _) in model.map.iterate_groups() {
+        assert!(model.has_majority(group), "group={} has no majority", group.0);
     }
 }

@@ -1,6 +1,6 @@
 //! Decides from two rounds of grants whether a node redeems its ticket, discards it, or asks again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use refquorum_types::{GroupId, NodeId, QUORUM_SIZE, SEAT_COUNT};
 
@@ -18,7 +18,10 @@ pub enum RedemptionStep {
     Redeem,
     Discard,
     /// The ticket may still be granted, but a group that a merge would restore has no majority until then.
-    DiscardAfterTimeout,
+    /// At most one occupant is absent, with which every group could merge.
+    DiscardAfterShortTimeout,
+    /// The same, but several occupants are absent. Those that boot need this node's grant if another stays absent.
+    DiscardAfterLongTimeout,
     Retry,
 }
 
@@ -87,7 +90,16 @@ impl View {
         } else if list_groups().all(can_merge) {
             RedemptionStep::Discard
         } else if list_groups().any(|group| !has_majority(group) && has_all_members(group)) {
-            RedemptionStep::DiscardAfterTimeout
+            let seats = map.groups.iter().flat_map(|group| &group.seats);
+            let occupants: BTreeSet<_> = seats.map(|seat| seat.node).collect();
+            match occupants
+                .difference(&lost_nodes)
+                .filter(|node| !self.is_reachable(observer, **node))
+                .count()
+            {
+                0 | 1 => RedemptionStep::DiscardAfterShortTimeout,
+                _ => RedemptionStep::DiscardAfterLongTimeout,
+            }
         } else {
             RedemptionStep::Retry
         }

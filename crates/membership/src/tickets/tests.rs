@@ -199,9 +199,9 @@ impl Simulation {
                     machine.disk.state.redeem_ticket(random_id);
                     self.redemption_count += 1;
                 }
-                RedemptionStep::Discard | RedemptionStep::DiscardAfterTimeout => {
-                    machine.disk.state.discard_ticket(random_id)
-                }
+                RedemptionStep::Discard
+                | RedemptionStep::DiscardAfterShortTimeout
+                | RedemptionStep::DiscardAfterLongTimeout => machine.disk.state.discard_ticket(random_id),
                 RedemptionStep::Retry => {}
             }
             self.cast_vote(node);
