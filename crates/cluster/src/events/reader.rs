@@ -107,6 +107,24 @@ impl Events {
         cursor: Option<EventCursor>,
         timeout: Duration,
     ) -> Result<EventPage> {
+        let mut page = self.read_repository_page(repository, cursor, timeout).await?;
+        if page.events.is_empty() && !page.is_end() && !timeout.is_zero() {
+            page = self.read_repository_page(repository, Some(page.next_cursor), Duration::ZERO).await?;
+        }
+        repository.read_refs([]).await?;
+        for event in &mut page.events {
+            event.repository_name.get_or_insert_with(|| repository.entry.get_creation_name().clone());
+        }
+        Ok(page)
+    }
+
+    /// The page can have `is_end` only after a read of all refs, which settles the votes. A long poll usually omits that.
+    async fn read_repository_page(
+        self: &Arc<Self>,
+        repository: &Repository,
+        cursor: Option<EventCursor>,
+        timeout: Duration,
+    ) -> Result<EventPage> {
         let (clock, mut settlement) = (&self.context.event_log.clock, None);
         let is_lagging = |cursor: &EventCursor| cursor.is_lagging(self.get_max_lag());
         // The local replica then has recorded or skipped every acknowledged update.
@@ -132,13 +150,11 @@ impl Events {
                 result = &mut read => Some(result),
                 result = monitor_replica => result.map(|()| None)?,
             };
-            repository.read_refs([]).await?;
-            if let Some(mut page) = result.transpose()? {
-                for event in &mut page.events {
-                    event.repository_name.get_or_insert_with(|| repository.entry.get_creation_name().clone());
-                }
+            if let Some(Ok(page)) = result {
                 return Ok(page);
             }
+            repository.read_refs([]).await?;
+            result.transpose()?;
         }
     }
 
@@ -243,6 +259,8 @@ impl Events {
                 refresh = Some(self.refresh_feed(scope).await?);
             } else if is_refreshed || has_lost_majority(&handle.feed) {
                 return Err(self.build_no_majority_error());
+            } else if now >= deadline && *scope != Scope::Cluster && read_settlement.is_none() {
+                return Ok(EventPage { events: Vec::new(), next_cursor: cursor, is_end: Some(false) });
             } else if now >= deadline {
                 // An empty page states that no acknowledged change is left, which the caches cannot tell.
                 refresh = Some(self.refresh_feed(scope).await?);

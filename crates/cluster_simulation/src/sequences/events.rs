@@ -152,8 +152,18 @@ fn cursor_continues_with_a_new_incarnation_after_a_recovery() {
 
 #[test]
 fn first_empty_page_after_a_restart_follows_the_update_of_which_only_votes_are_left() {
-    run_sequence(&[], 1, async |simulation| {
-        let [mut consumer, _] = simulation.create_consumers().await;
+    check_first_empty_page_after_restart(None, Duration::ZERO);
+}
+
+#[test]
+fn first_empty_long_poll_of_a_repository_follows_the_update_of_which_only_votes_are_left() {
+    check_first_empty_page_after_restart(Some(REPOSITORY), Duration::from_secs(2));
+}
+
+fn check_first_empty_page_after_restart(repository: Option<&'static str>, timeout: Duration) {
+    run_sequence(&[], 1, async move |simulation| {
+        let mut consumer = Consumer::new(repository);
+        simulation.read_to_end(&mut consumer).await;
         simulation.set_loss_filter(|sender, _, message| {
             sender == "west-1" && matches!(message, Message::Commit { .. } | Message::BarrierReply(_))
         });
@@ -162,7 +172,7 @@ fn first_empty_page_after_a_restart_follows_the_update_of_which_only_votes_are_l
         simulation.clear_loss_filter();
         simulation.start_nodes(&["east-1", "east-2", "west-2", "far-1"]);
         sleep(REACTION_TIME).await;
-        while simulation.read_event_page(&mut consumer, Duration::ZERO).await != Some(0) {}
+        while simulation.read_event_page(&mut consumer, timeout).await != Some(0) {}
         assert!(has_event(&consumer, &oid), "{:?}", consumer.feed);
         Ok(())
     });
