@@ -417,6 +417,9 @@ fn long_polls_of_the_cluster_feed_hold_a_bounded_number_of_peer_connections() {
     const POLL_COUNT: usize = 320;
     let cluster = TestCluster::start_private(&["--set", "group_count=1"]);
     let (mut consumer, remote) = (Consumer::for_cluster(&cluster), cluster.create_remote());
+    let mut commit = build_file_commit(TOPIC, None, "change");
+    commit["parent_oid"] = create_main(&remote).into();
+    let source_oid = remote.create_commit(EAST_1, &commit);
     wait_until("a page is empty", || consumer.read_page(EAST_1, 1) == Some(0));
     // One of the two nodes passes its requests to the other.
     for node_name in [EAST_1, EAST_2] {
@@ -450,7 +453,17 @@ fn long_polls_of_the_cluster_feed_hold_a_bounded_number_of_peer_connections() {
             "count={count}, initial_count={initial_count}"
         );
     }
-    create_main(&remote);
+    // At least one of the nodes passes its landing to a peer. Only the last one has an event, which ends the polls.
+    for (node_name, is_dry_run) in [(EAST_1, true), (EAST_2, true), (EAST_1, false)] {
+        let request =
+            json!({"target": MAIN, "source_oid": source_oid, "method": "squash", "dry_run": is_dry_run});
+        wait_until("the landing succeeds", || {
+            let response = remote.call_api(node_name, "POST", "/merges", &request);
+            let body = response.expect_json(response.status).to_string();
+            assert!(!body.contains("peer connections"), "body={body}");
+            response.status < 300
+        });
+    }
     for poll in polls {
         assert_contains(&BufReader::new(poll).lines().next().unwrap().unwrap(), "200 OK");
     }

@@ -9,16 +9,17 @@ use crate::{Error, NodeContext, Result};
 
 /// These connections may take this fraction of the descriptor limit. Client connections take up to 9/16, and uploads 1/8.
 const DESCRIPTOR_DIVISOR: u64 = 8;
-/// Waiting requests leave this fraction of the connections to the others.
-const TRANSFER_RESERVE_DIVISOR: u64 = 4;
+/// Landings leave this fraction of the connections to transfers, and long polls leave as much again to landings.
+const RESERVE_DIVISOR: u64 = 4;
 
 /// As the extension of a proxied request, it replaces the default.
 #[derive(Clone, Copy, Default)]
 pub enum ConnectionUse {
     #[default]
     Transfer,
-    /// A long poll or a queued landing, which can hold its connection for minutes.
-    Wait,
+    /// It can hold its connection for minutes in a queue.
+    Landing,
+    LongPoll,
 }
 
 /// Counts one connection until it is dropped.
@@ -33,9 +34,11 @@ pub(crate) struct PeerConnections(Arc<()>);
 impl NodeContext {
     pub fn reserve_peer_connection(&self, connection_use: ConnectionUse) -> Result<ConnectionPermit> {
         let total_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / DESCRIPTOR_DIVISOR;
+        let reserved_count = total_count / RESERVE_DIVISOR;
         let max_count = match connection_use {
             ConnectionUse::Transfer => total_count,
-            ConnectionUse::Wait => total_count - total_count / TRANSFER_RESERVE_DIVISOR,
+            ConnectionUse::Landing => total_count - reserved_count,
+            ConnectionUse::LongPoll => total_count - 2 * reserved_count,
         };
         let reference = self.peer_connections.0.clone();
         match Arc::strong_count(&reference) as u64 - 1 <= max_count {

@@ -47,7 +47,7 @@ pub(crate) fn reserve_peer_connection(
         return Ok(None);
     }
     let connection_use =
-        if route.is_long_poll(head.uri.query()) { ConnectionUse::Wait } else { ConnectionUse::Transfer };
+        if route.is_long_poll(head.uri.query()) { ConnectionUse::LongPoll } else { ConnectionUse::Transfer };
     Ok(Some(server.cluster.context.reserve_peer_connection(connection_use)?))
 }
 

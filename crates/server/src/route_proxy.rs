@@ -58,7 +58,7 @@ async fn poll_replicas(call: &Call<'_>, mut nodes: &[NodeId], skipped_time: Dura
             let mut request = Request::new(create_full_body(call.body.clone()));
             let milliseconds = (call.get_waited_time() + skipped_time).as_millis() as u64;
             request.headers_mut().insert(WAITED_TIME_HEADER, milliseconds.into());
-            request.extensions_mut().insert(ConnectionUse::Wait);
+            request.extensions_mut().insert(ConnectionUse::LongPoll);
             Ok(request)
         };
         let Forwarded::Response(response) = forward_call(call, nodes, false, create_request).await? else {

@@ -73,7 +73,7 @@ impl Rpc for ReadClusterPage {
     type Response = Result<EventPage, PageError>;
 
     async fn execute(self, events: &Arc<Events>, caller: NodeId) -> RpcResult<Self::Response> {
-        let _permit = events.context.reserve_connection_with(caller, ConnectionUse::Wait)?;
+        let _permit = events.context.reserve_connection_with(caller, ConnectionUse::LongPoll)?;
         let mut is_stopping = events.is_stopping.subscribe();
         let result = tokio::select! {
             biased;
@@ -170,7 +170,7 @@ impl Events {
         let call_reader = async {
             let node = self.select_cluster_reader()?;
             // Beyond the limit of either node, this one follows the logs itself, with a few connections for all requests.
-            let _permit = self.context.reserve_peer_connection(ConnectionUse::Wait).ok()?;
+            let _permit = self.context.reserve_peer_connection(ConnectionUse::LongPoll).ok()?;
             call_nodes(self, vec![node], request.clone()).next().await
         };
         match call_reader.await {

@@ -87,7 +87,7 @@ impl Rpc for LandChange {
     type Response = Outcome;
 
     async fn execute(self, landings: &Arc<Landings>, caller: NodeId) -> RpcResult<Outcome> {
-        let _permit = match landings.get_context().reserve_connection_with(caller, ConnectionUse::Wait) {
+        let _permit = match landings.get_context().reserve_connection_with(caller, ConnectionUse::Landing) {
             Ok(permit) => permit,
             Err(error) => return Ok(convert_error(error)),
         };
@@ -195,7 +195,7 @@ impl Landings {
             (self.get_context(), self.list_landing_nodes(&message.repository, &message.request.target));
         let (mut outcome, mut unknown_reason, mut disconnection_count) = (Err(Failure::Moved), None, 0);
         for (index, &node) in nodes.iter().enumerate() {
-            let _permit = match context.reserve_connection_with(node, ConnectionUse::Wait) {
+            let _permit = match context.reserve_connection_with(node, ConnectionUse::Landing) {
                 Ok(permit) => permit,
                 Err(error) => {
                     outcome = convert_error(error);
