@@ -459,8 +459,7 @@ fn long_polls_of_the_cluster_feed_hold_a_bounded_number_of_peer_connections() {
             json!({"target": MAIN, "source_oid": source_oid, "method": "squash", "dry_run": is_dry_run});
         wait_until("the landing succeeds", || {
             let response = remote.call_api(node_name, "POST", "/merges", &request);
-            let body = response.expect_json(response.status).to_string();
-            assert!(!body.contains("peer connections"), "body={body}");
+            assert!(!response.text.contains("peer connections"), "{}", response.text);
             response.status < 300
         });
     }
