@@ -157,7 +157,8 @@ fn first_empty_page_after_a_restart_follows_the_update_of_which_only_votes_are_l
 
 #[test]
 fn first_empty_long_poll_of_a_repository_follows_the_update_of_which_only_votes_are_left() {
-    check_first_empty_page_after_restart(Some(REPOSITORY), Duration::from_secs(2));
+    // The wait ends before the replicas that the request loads settle their votes by themselves.
+    check_first_empty_page_after_restart(Some(REPOSITORY), Duration::from_millis(1));
 }
 
 fn check_first_empty_page_after_restart(repository: Option<&'static str>, timeout: Duration) {
