@@ -4,7 +4,6 @@
 - **Symptom:** Two holders of a commit were cut off for longer than the maximum lag, and the third voter could not decide its vote. After that voter's disk was replaced, the consumer got the branch's deletion, but never its creation.
 - **Cause:** The position of an absent node followed the majority at a fixed distance, on the assumption that the majority had recorded the same changes by then.
 - **Fix:** Each node reports the stamp before which it has settled all votes, and an absent position stays before that of a majority. A repository's feed reads all refs when its cursor has a lagging position.
-- **Regression of the first fix:** A node of 0.7.0 reports no such stamp, so the position of a dead node stayed during an upgrade, and three reboots after `event_retention` expired a current cursor. Such a node now counts as settled, as in its own release. The fix therefore covers only the votes on upgraded nodes.
 - **Rejected option, not measured:** Never moving an absent position would expire cursors that are in use, because a new occupancy is read from the lowest position.
-- **Cost:** While a vote stays undecided, the positions of absent nodes do not advance. A long poll of a repository with an absent replica reads all refs first.
-- **Tests:** `events::tests::moves_no_absent_position_past_the_settled_stamp` and `moves_an_absent_position_behind_sources_that_report_no_settlement`; the simulated sequence `cursor_keeps_the_positions_of_a_partitioned_site_while_a_vote_is_undecided`.
+- **Cost:** While a vote stays undecided, or a majority runs 0.7.0, the positions of absent nodes do not advance. A long poll of a repository with an absent replica reads all refs first.
+- **Tests:** `events::tests::moves_no_absent_position_past_the_settled_stamp`; the simulated sequence `cursor_keeps_the_positions_of_a_partitioned_site_while_a_vote_is_undecided`.

@@ -58,8 +58,8 @@ pub(super) struct LogCache {
 
 impl LogCache {
     fn new(min_position: Stamp, total_size: Arc<AtomicUsize>) -> Self {
-        let (events, stamps, last_answer, failing_since) = Default::default();
-        let (end, settlement) = (min_position.subtract_duration(DUPLICATE_WINDOW), Settlement::PENDING);
+        let (events, stamps, settlement, last_answer, failing_since) = Default::default();
+        let end = min_position.subtract_duration(DUPLICATE_WINDOW);
         Self { events, stamps, min_position, end, settlement, last_answer, failing_since, total_size }
     }
 

@@ -14,7 +14,7 @@ use super::settlement::Settlement;
 use super::source::{LogSlice, ReadEventLog};
 use super::topology::Topology;
 use crate::event_log::clock::Stamp;
-use crate::event_log::event::{Event, Scope};
+use crate::event_log::event::Event;
 use crate::{Error, Result};
 
 const MAX_PAGE_LENGTH: usize = 1000;
@@ -138,10 +138,7 @@ impl Events {
                     .min(own_index.and_then(|index| ends[index]));
                 end.and_then(|end| settlement.get_settled_stamp(end))
             }
-            None if topology.scope == Scope::Cluster => {
-                topology.compute_majority_value(|index| settled_stamps[index])
-            }
-            None => None,
+            None => topology.compute_majority_value(|index| settled_stamps[index]),
         };
         let slice_ends = slices.iter().map(|(index, slice, _)| (*index, slice.end));
         positions.advance_positions(

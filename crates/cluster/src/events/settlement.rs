@@ -22,8 +22,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A settlement counts for the maximum lag, and at least this long.
 const MIN_VALIDITY: Duration = Duration::from_secs(5);
 
-/// States that each vote from before `start` was decided, and had its event, by `end`. The default is that of a source
-/// of release 0.7.0, which settles its votes without reporting it, and that of a slice of a repository's feed.
+/// States that each vote from before `start` was decided, and had its event, by `end`. The default states nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Settlement {
     pub start: Stamp,
@@ -32,14 +31,10 @@ pub(super) struct Settlement {
 
 impl Settlement {
     /// That of a group whose votes the node has not recently settled in the current epoch.
-    pub const PENDING: Self = Self { start: Stamp(0), end: Stamp(u64::MAX) };
+    const PENDING: Self = Self { start: Stamp(0), end: Stamp(u64::MAX) };
 
-    /// Returns `start` if a consumer at `position` has read the events of the settled votes. The default counts as
-    /// settled up to `position`, because the position of an absent node would otherwise never advance, and expire the cursor.
+    /// Returns `start` if a consumer at `position` has read the events of the settled votes.
     pub fn get_settled_stamp(self, position: Stamp) -> Option<Stamp> {
-        if self == Self::default() {
-            return Some(position);
-        }
         (self.end <= position).then_some(self.start)
     }
 }

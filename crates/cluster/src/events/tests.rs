@@ -6,7 +6,6 @@ use refquorum_placement::{ClusterMap, NodeDescription, Recovery};
 use refquorum_types::{Epoch, GroupId, RefName};
 
 use super::cursor::{EventCursor, Positions};
-use super::settlement::Settlement;
 use super::source::{ExpectedSeats, ReadEventLog};
 use super::topology::{CopyEpochs, Topology, compute_epoch_hash};
 use crate::Error;
@@ -90,22 +89,6 @@ fn moves_no_absent_position_past_the_settled_stamp() {
     assert_eq!(list_seconds(&positions), [5000, 5000, 5000, 100, 100]);
     positions.advance_positions(&topology, ends, MAX_LAG, build_stamp(1000));
     assert_eq!(list_seconds(&positions), [5000, 5000, 5000, 850, 850]);
-}
-
-#[test]
-fn moves_an_absent_position_behind_sources_that_report_no_settlement() {
-    let topology = Topology::new(&create_map(5, 1), Scope::Cluster, CopyEpochs::new());
-    let end = build_stamp(5000);
-    let current_settlement = Settlement { start: build_stamp(4900), end: build_stamp(4901) };
-    for (settlement, expected_seconds) in [(Settlement::PENDING, 100), (current_settlement, 4400)] {
-        let settlements = [settlement, Settlement::default(), Settlement::default()];
-        let settled_stamp =
-            topology.compute_majority_value(|index| settlements.get(index)?.get_settled_stamp(end));
-        let mut positions = Positions::from_ends(&topology, &[Some(build_stamp(100)); 5]);
-        let ends = [0, 1, 2].map(|index| (index, end));
-        positions.advance_positions(&topology, ends, MAX_LAG, settled_stamp.unwrap_or_default());
-        assert_eq!(list_seconds(&positions), [5000, 5000, 5000, expected_seconds, expected_seconds]);
-    }
 }
 
 #[test]
