@@ -50,7 +50,7 @@ A first fix skipped a commit if the tip had the edits of its copy. Random sequen
 
 ## Cost
 
-Each rebased commit has two more comparisons of trees. Each commit that the branch gains is compared with its parent once, and so is each commit since an older base. The throughput was not measured again.
+Each rebased commit has two more comparisons of trees. Each commit that the branch gains is compared with its parent once, and so is each commit since an older base. [The cost of version 8](cost-of-version-8.md) has the throughput.
 
 ## Random sequences
 

@@ -7,3 +7,4 @@
 - **Workaround:** Rebase the change on the client.
 - **Rejected options, none measured:** An index without paths beyond some size makes each of those commits a candidate for each change.
 - **Related:** A build that waits for memory does not notice its timeout of 15 s, and the cache of its own branch may hold that memory. It then waits for 30 s.
+- **Tests:** The expected failure `landing_0_8/index_of_many_commits_blocks_older_bases`.

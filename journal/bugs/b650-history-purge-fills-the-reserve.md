@@ -8,4 +8,4 @@
   It checks for no space, and its failure stops the node. Unlike the log, the tables of a compaction are not limited to a fraction of a small reserve.
 - **Rejected options:** Refusing the tombstones below a threshold fails the command that is meant to free space, and bounds no compaction. Deleting the entries after the collection helps only if that frees enough.
 - **Possible fix:** The storage limits the input of a compaction to the free space, and postpones one that fails with `ENOSPC`.
-- **Tests:** None. The full reserve of 2 GiB was not tested.
+- **Tests:** The expected failure `admitted_0_7/history_purge_fills_disk_reserve`. The full reserve of 2 GiB was not tested.
