@@ -112,7 +112,16 @@ async fn try_batch(
     let earlier_receipts = earlier_receipts?;
     if !earlier_receipts.is_empty() {
         drop(batch);
-        batch = run_build(&repository, cache, tip, changes, earlier_receipts).await;
+        let are_repetitions: Vec<_> =
+            changes.iter().map(|change| change.identity.find_receipt(&earlier_receipts).is_some()).collect();
+        let rebuilt_batch = run_build(&repository, cache, tip, changes, earlier_receipts).await?;
+        let fails_repetition = (rebuilt_batch.outcomes.iter().zip(are_repetitions))
+            .any(|(outcome, is_repetition)| is_repetition && outcome.is_err());
+        // The receipt may be of a batch that another replica has committed after the read of `tip`.
+        if fails_repetition && !repository.read_branch_state(&target).await?.has_same_batch(&branch) {
+            return Ok(Ok(Vec::new()));
+        }
+        batch = Ok(rebuilt_batch);
     }
     commit_batch(&repository, &branch, changes, batch?).await
 }

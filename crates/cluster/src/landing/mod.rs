@@ -8,6 +8,8 @@ mod identity;
 mod outcome;
 mod queue;
 #[cfg(test)]
+mod repetition_tests;
+#[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
@@ -115,8 +117,10 @@ async fn stage_source(
         let identity = RequestIdentity::new(repository, request)?;
         let receipts = repository.find_landing_receipts(&branch, identity.list_digests()).await?;
         if let Some(receipt) = identity.find_receipt(&receipts) {
+            // The receipt may be newer than `branch`, so the tip is read again.
             let is_valid = !receipt.needs_ancestry_check()
-                || reaches_commit(repository, branch.tip, receipt.oid).await?;
+                || reaches_commit(repository, repository.read_branch_state(target).await?.tip, receipt.oid)
+                    .await?;
             return Ok(Err(receipt.build_outcome(is_valid)));
         }
     }

@@ -14,7 +14,7 @@ use crate::{Credential, RefError, RefUpdate};
 
 const MAIN: &str = "refs/heads/main";
 
-fn build_file_commit(
+pub(super) fn build_file_commit(
     repository: &Repository,
     parent: Option<ObjectId>,
     path: &str,
@@ -32,7 +32,7 @@ fn build_file_commit(
 }
 
 /// Returns the replicas of a repository, and the commit of its `main`.
-async fn create_main(nodes: &[TestNode]) -> (Vec<Repository>, ObjectId) {
+pub(super) async fn create_main(nodes: &[TestNode]) -> (Vec<Repository>, ObjectId) {
     let replicas = TestNode::create_repository(nodes).await;
     let (oid, pack) = build_file_commit(&replicas[0], None, "base");
     let update = RefUpdate { name: RefName::from_trusted(MAIN), old_oid: None, new_oid: Some(oid) };
@@ -43,7 +43,7 @@ async fn create_main(nodes: &[TestNode]) -> (Vec<Repository>, ObjectId) {
     (replicas, oid)
 }
 
-fn build_request(source: ObjectId) -> LandingRequest {
+pub(super) fn build_request(source: ObjectId) -> LandingRequest {
     let change = Change { source, method: LandingMethod::Squash, message: None, is_dry_run: false };
     LandingRequest { target: RefName::from_trusted(MAIN), change, old_oid: None, key_digest: None }
 }

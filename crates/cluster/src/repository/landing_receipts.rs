@@ -25,6 +25,13 @@ pub(crate) struct BranchState {
     register_value: Option<Value>,
 }
 
+impl BranchState {
+    /// Returns whether no batch has committed between the two snapshots.
+    pub fn has_same_batch(&self, other: &Self) -> bool {
+        self.register_value == other.register_value
+    }
+}
+
 impl Repository {
     pub(crate) async fn read_branch_state(&self, branch: &RefName) -> Result<BranchState> {
         let register_name =
@@ -39,7 +46,7 @@ impl Repository {
         })
     }
 
-    /// Finds the receipts of those of `digests` that have landed up to `branch`.
+    /// Finds the receipts of those of `digests` that have landed up to `branch`, and possibly later ones.
     pub(crate) async fn find_landing_receipts(
         &self,
         branch: &BranchState,
