@@ -88,7 +88,7 @@ struct CommitSet {
     /// may lack some of those.
     generations: OidMap<u64>,
     oids: Vec<ObjectId>,
-    /// The indexes in `oids` for each key of [`ChangedPaths`], and for the fingerprints of the commits without a record.
+    /// The indexes in `oids` for each key of [`ChangedPaths`], and for the fingerprints of the commits with one parent.
     indexes_by_key: HashMap<u64, SmallVec<[u32; 2]>>,
     copies_by_source: OidMap<SmallVec<[ObjectId; 1]>>,
     /// Computed on demand.
@@ -99,7 +99,7 @@ struct CommitSet {
 impl CommitSet {
     fn insert_commit(&mut self, commit: &CommitSummary, keys: &[u64], generation: u64) {
         if self.generations.insert(commit.oid, generation).is_none() {
-            let has_fingerprint = commit.parents.len() == 1 && commit.landed_sources.is_empty();
+            let has_fingerprint = commit.parents.len() == 1;
             keys.iter()
                 .chain(has_fingerprint.then_some(&commit.fingerprint))
                 .for_each(|key| self.indexes_by_key.entry(*key).or_default().push(self.oids.len() as u32));

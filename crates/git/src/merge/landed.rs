@@ -152,7 +152,7 @@ impl BatchBuilder<'_> {
         Ok([self.objects.find_root_tree(&parents[0])?, tree])
     }
 
-    /// Lists the candidates for a copy of `commit` that have its author line and message, and no record.
+    /// Lists the candidates for a copy of `commit` that have its author line and message.
     pub(super) fn list_fingerprint_matches(
         &mut self,
         history: &mut SourceHistory,

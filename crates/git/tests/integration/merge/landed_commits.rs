@@ -257,6 +257,32 @@ fn skips_a_copy_without_a_record_whose_lines_align_differently() {
 }
 
 #[test]
+fn restores_no_reverted_commit_through_a_cherry_pick_of_it() {
+    let build_text = |numbers: &[u32]| -> String {
+        let build_item = |number: &u32| match number {
+            12 | 20 => format!("#[test]\nfn t{number}() {{\n    init();\n}}\n\n"),
+            14 | 16 => format!("use t{number};\n\n"),
+            _ => format!("fn t{number}() {{\n    init();\n    run();\n}}\n\n"),
+        };
+        [&[9, 10, 11], numbers, &[13, 14, 15, 16]].concat().iter().map(build_item).collect()
+    };
+    let repository = Repository::new(SHA1);
+    let commit_items = |parent, message, numbers: &[u32]| {
+        commit_edits(&repository, parent, message, &[("file", Some(&build_text(numbers)))])
+    };
+    let base = repository.commit_files(None, &[("file", &build_text(&[18, 12]))]).0;
+    let tip = commit_items(base, "Clean up", &[12]);
+    let (original, cherry_pick) =
+        (commit_items(tip, "Add", &[12, 20]), commit_items(base, "Add", &[18, 12, 20]));
+    let tip =
+        land_change(&repository, commit_file(&repository, tip, "other", "text"), original, Rebase).unwrap();
+    let source = commit_file(&repository, cherry_pick, "next", "text");
+    let result = land_change(&repository, tip, source, Rebase).unwrap();
+    assert_eq!(read_file(&repository, result, "file").unwrap(), build_text(&[12, 20]));
+    assert_conflict(land_change(&repository, commit_items(tip, "Revert", &[12]), source, Rebase));
+}
+
+#[test]
 fn rejects_an_edit_that_the_branch_has_made_and_undone_after_a_rename() {
     for message in ["Edit", "The edit of another agent"] {
         let (repository, base, tip) = create_branch();
