@@ -31,6 +31,8 @@ const BYTES_PER_COMMIT: usize = 4 * BYTES_PER_OID;
 const BYTES_PER_KEY: usize = 64;
 /// The cost of a commit that the index returns.
 const COST_PER_CANDIDATE: usize = 128;
+/// The cost of a binary search among line hashes.
+const COST_PER_HASH: usize = 8;
 
 /// What a landing needs of a commit's headers.
 pub(super) struct CommitSummary {
@@ -264,8 +266,9 @@ impl<'a> Ancestors<'a> {
         }
         let (hashes, mut oids) = (paths.compute_line_hashes(objects)?.search_hashes, Vec::new());
         for oid in candidates {
-            objects.budget.charge_cost(hashes.len())?;
-            oids.extend(has_common_hash(&hashes, self.load_line_hashes(objects, oid)?).then_some(oid));
+            let index_hashes = self.load_line_hashes(objects, oid)?;
+            objects.budget.charge_cost(COST_PER_HASH * hashes.len().min(index_hashes.len()))?;
+            oids.extend(has_common_hash(&hashes, index_hashes).then_some(oid));
         }
         Ok(oids)
     }

@@ -326,7 +326,8 @@ impl BatchBuilder<'_> {
         Ok(None)
     }
 
-    /// Fails if `result` adds the edit of `patch` to a file to which one of `commits` has added it before.
+    /// Fails if `result` adds the edit of `patch` to a file to which one of `commits` has added it before, unless the tip
+    /// still has it. An earlier commit of the source has undone it then, and not the branch.
     pub(super) fn check_repeated_edits(
         &self,
         patch: Patch,
@@ -334,12 +335,16 @@ impl BatchBuilder<'_> {
         commits: &[(ObjectId, Patch)],
     ) -> MergeResult<()> {
         let (objects, mut conflicts) = (&self.objects, Conflicts::default());
+        let tip_tree = objects.find_root_tree(&self.tip)?;
         for (_, earlier_patch) in commits {
             visit_common_files(
                 objects,
                 [*earlier_patch, patch, result],
                 &mut |path, [earlier, edit, result]| {
-                    if adds_edit(objects, earlier, edit)? && adds_edit(objects, result, edit)? {
+                    if adds_edit(objects, earlier, edit)?
+                        && adds_edit(objects, result, edit)?
+                        && test_edit(objects, find_version(objects, tip_tree, path)?, edit)? != Some(true)
+                    {
                         conflicts.add_path(path);
                     }
                     Ok(())

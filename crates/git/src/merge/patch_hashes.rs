@@ -14,7 +14,7 @@ use crate::object::TreeDiff;
 pub(super) const MAX_INDEXED_ENTRY_COUNT: usize = 32;
 pub(super) const MAX_SEARCHED_ENTRY_COUNT: usize = 4096;
 const MAX_COMPARISON_COST: u64 = 64 << 20;
-/// The files beyond this limit have no line hashes.
+/// The files beyond this limit have no line hashes in the index.
 const MAX_LINE_HASH_COUNT: usize = 1024;
 const ROOT_HASH: u64 = 0;
 
@@ -100,17 +100,19 @@ impl ChangedPaths {
                 Some(_) => None,
             };
             hashes.index_hashes.push(path_hash as u32);
+            match &file_hashes {
+                Some(file) => {
+                    hashes.search_hashes.extend(file.search_hashes.iter().chain([&(!path_hash as u32)]))
+                }
+                None => hashes.search_hashes.push(path_hash as u32),
+            }
             match file_hashes.filter(|file| line_hash_count + file.index_hashes.len() <= MAX_LINE_HASH_COUNT)
             {
-                Some(LineHashes { index_hashes, search_hashes }) => {
-                    line_hash_count += index_hashes.len();
-                    hashes.index_hashes.extend(index_hashes);
-                    hashes.search_hashes.extend(search_hashes.into_iter().chain([!path_hash as u32]));
+                Some(file) => {
+                    line_hash_count += file.index_hashes.len();
+                    hashes.index_hashes.extend(file.index_hashes);
                 }
-                None => {
-                    hashes.index_hashes.push(!path_hash as u32);
-                    hashes.search_hashes.push(path_hash as u32);
-                }
+                None => hashes.index_hashes.push(!path_hash as u32),
             }
         }
         hashes.index_hashes.sort_unstable();

@@ -377,3 +377,25 @@ fn rejects_a_commit_whose_copy_has_only_one_of_its_edits_if_the_other_is_undone(
     let tip = texts.iter().fold(tip, |parent, text| commit_file(&repository, parent, "file", text));
     assert_conflict(land_change(&repository, tip, commit_file(&repository, base, "file", texts[1]), Rebase));
 }
+
+#[test]
+fn takes_a_rename_for_an_earlier_edit_only_if_it_has_changed_the_file() {
+    let text = String::from_iter((0..20).map(|index| format!("line {index}\n")));
+    let (repository, longer_text) = (Repository::new(SHA1), format!("debug\n{text}"));
+    let rename_file =
+        |base, text| commit_edits(&repository, base, "Rename", &[("file", None), ("renamed", Some(text))]);
+
+    let base = repository.commit_files(None, &[("file", &text)]).0;
+    let source =
+        commit_edits(&repository, base, "Add", &[("file", Some(&longer_text)), ("notes", Some("text"))]);
+    let source = commit_file(&repository, source, "file", &text);
+    let tip = land_change(&repository, rename_file(base, &text), source, Rebase).unwrap();
+    assert_eq!(read_file(&repository, tip, "renamed").unwrap(), text);
+    assert_eq!(read_file(&repository, tip, "notes").unwrap(), "text");
+
+    // The rename removes the line, and a later commit restores it.
+    let base = repository.commit_files(None, &[("file", &longer_text)]).0;
+    let tip = commit_file(&repository, rename_file(base, &text), "renamed", &longer_text);
+    let result = land_change(&repository, tip, commit_file(&repository, base, "file", &text), Rebase);
+    assert!(matches!(result, Err(MergeError::Conflict(_))), "result={result:?}");
+}

@@ -242,3 +242,23 @@ fn bounds_the_indexed_size_of_a_commit_with_many_paths() {
         ["notes", "data/notes"].map(|path| repository.commit_files(Some(base), &[(path, "text")]).0);
     apply_sources(&repository, 32 << 20, tip, &sources).unwrap();
 }
+
+#[test]
+fn rebases_a_large_edit_of_a_file_that_the_branch_has_changed_often() {
+    let repository = Repository::new(SHA1);
+    let commit_lines = |parents: &[ObjectId], lines: &[String], message: &str| {
+        let entries = [("file".into(), store_file(&repository, &lines.concat()))];
+        store_commit(&repository, store_directory(&repository, entries), parents, message)
+    };
+    let mut lines = Vec::from_iter((0..24_000).map(|index| format!("{index}\n")));
+    let (base, mut source_lines) = (commit_lines(&[], &lines, "base"), lines.clone());
+    (0..400).for_each(|index| source_lines[5 * index] = format!("source {index}\n"));
+    let source = commit_lines(&[base], &source_lines, "source");
+    let tip = (0..300).fold(base, |parent, index| {
+        lines[12_000 + index] = format!("branch {index}\n");
+        commit_lines(&[parent], &lines, "branch")
+    });
+    let text =
+        read_file(&repository, land_change(&repository, tip, source, Rebase).unwrap(), "file").unwrap();
+    assert_eq!([text.matches("source").count(), text.matches("branch").count()], [400, 300]);
+}
