@@ -36,7 +36,7 @@ An independent tester (a model) found these before a release. The tests are in `
 | 1,000 commits of 4,000 paths blocked all older bases. | The index had each path. | It has 32 entries per commit. A larger directory counts as replaced. |
 | A stacked source with a resolved merge could not be squashed. | A trial rebase omitted the resolution. | Such a source is checked file by file. |
 | A renamed file caused a conflict for a commit without a record. | The rename counted as a revert. | The check follows renames. |
-| A repeated `git push --mirror` failed for a ref under `refs/land/`. | Git creates a hidden ref again. | A creation with the stored value has no effect. |
+| A repeated `git push --mirror` failed for a ref under `refs/land/`. | Git creates a hidden ref again. | None. Accepting that creation broke the check of the old value (B760). |
 
 Four wrong results of 0.7.0 became conflicts too: a squash after a pull restored a reverted commit; a squash omitted the revert of a dropped commit;
 a revert after a rename was undone; and a source that was stacked before the last 100 commits of a squash restored what the squash had deleted.

@@ -1,8 +1,9 @@
-# B664: a large edit of a busy file exceeds the work limit
+# B664: a large edit of a busy file exceeded the work limit
 
-- **Status:** open. The fix of B411 causes it; release 0.7.0 lands the change.
+- **Status:** fixed. The fix of B411 caused it, so no release has it.
 - **Finder:** an independent tester (a model).
-- **Symptom:** An edit of 400 lines gets 422 for `max_landing_cost` after 2,000 commits have changed that file.
-- **Cause:** From the code: beyond 1,024 line hashes, the search for similar commits uses only paths, so it merges the edit with each commit of the file.
-- **Workaround:** Rebase on the client.
-- **Tests:** The expected failure of this id in `tests/known_bugs/bugs.toml`.
+- **Symptom:** An edit of 400 lines got 422 for `max_landing_cost` after 2,000 commits had changed that file.
+- **Cause:** The limit of 1,024 line hashes, which bounds the index, also applied to the search. That then used only paths, and merged the edit with each commit of the file.
+- **Fix:** The search keeps all of its hashes. A commit of the branch with more than 1,024 is still merged with each edit of its files, within the work limit.
+- **Cost:** Up to 4 MB of hashes during one search.
+- **Tests:** `merge::limits::rebases_a_large_edit_of_a_file_that_the_branch_has_changed_often`.

@@ -126,11 +126,12 @@ fn stores_the_ref_for_a_token_that_may_write_it_unless_the_push_has_a_method() {
     for (index, writer) in [&remote, &remote.issue_token(&["refs/*"], 3600)].into_iter().enumerate() {
         let (tip, url) = (remote.read_ref(EAST_1, MAIN).unwrap(), writer.get_url(WEST_1));
         let oid = commit_change(&local, &format!("file-{index}"), "text");
-        // The advertisement hides the ref, so Git sends its creation again, as in each `git push --mirror`.
-        for _ in 0..2 {
-            let (is_success, output) = push_change(&local, &url, &["+HEAD:refs/land/main"]);
-            assert!(is_success && output.contains("stored, not landed"), "{output}");
-        }
+        let (is_success, output) = push_change(&local, &url, &["+HEAD:refs/land/main"]);
+        assert!(is_success && output.contains("stored, not landed"), "{output}");
+        // The advertisement hides the ref, so Git sends its creation again, whose old value does not match.
+        let arguments = ["push", "--atomic", &url, "+HEAD:refs/land/main", "HEAD:refs/heads/other"];
+        assert!(!local.create_command(&arguments).output().unwrap().status.success());
+        assert_eq!(remote.read_ref(EAST_1, "refs/heads/other"), None);
         remote.assert_refs(&[(MAIN, &tip), ("refs/land/main", &oid)]);
         land_commit(
             &local,

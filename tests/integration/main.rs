@@ -9,6 +9,7 @@ mod bench;
 mod cached_names;
 mod clonability;
 mod collection;
+mod command_faults;
 mod command_line;
 mod compatibility;
 mod complete_listings;

@@ -1,6 +1,8 @@
 //! The descriptors, memory and time of one request are bounded, and leave room for the other requests.
 
 use std::io::{BufRead, BufReader, Write};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use refquorum_git::object::FileMode;
 use refquorum_git::{ObjectKind, PackWriter};
@@ -125,4 +127,44 @@ fn bounds_the_error_and_charges_the_parser_for_a_large_json_body() {
     for names in [json!(text.repeat(24)), json!(vec![""; 5 << 20])] {
         assert_contains(&send_lookup(json!({"names": names})).expect_status(422).text, "memory_budget");
     }
+}
+
+#[test]
+fn lands_beside_consumers_that_read_the_event_logs_individually() {
+    const DESCRIPTOR_LIMIT: u64 = 640;
+    const CONSUMER_COUNT: usize = 100;
+    let cluster = TestCluster::start_private(&[]);
+    let (remote, local, is_finished) =
+        (cluster.create_remote(), GitRepository::create_empty(), AtomicBool::new(false));
+    local.commit_file("file", "text");
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    let page = remote.call_api(WEST_1, "GET", "/events", &Value::Null).expect_json(200);
+    let path = format!("/events?cursor={}", page["next_cursor"].as_str().unwrap());
+    let source_oid = local.commit_file("file", "new text");
+    local.run_git(&["push", &remote.get_url(WEST_1), "HEAD:refs/heads/task"]);
+    // The cache of a feed that starts after this delay lacks the cursor's position.
+    std::thread::sleep(Duration::from_secs(1));
+    let limit = Rlimit { current: Some(DESCRIPTOR_LIMIT), maximum: Some(DESCRIPTOR_LIMIT) };
+    let pid = cluster.get_node(FAR_1).pid.unwrap();
+    prlimit(Pid::from_raw(pid.cast_signed()), Resource::Nofile, limit).unwrap();
+    let request = json!({"target": MAIN, "source_oid": source_oid, "dry_run": true});
+    let responses = std::thread::scope(|scope| {
+        for _ in 0..CONSUMER_COUNT {
+            scope.spawn(|| {
+                while !is_finished.load(Ordering::Relaxed) {
+                    remote.call_api(FAR_1, "GET", &path, &Value::Null);
+                }
+            });
+        }
+        // The far replica passes each landing to another one.
+        let landings = scope
+            .spawn(|| Vec::from_iter((0..50).map(|_| remote.call_api(FAR_1, "POST", "/merges", &request))));
+        let responses = landings.join();
+        is_finished.store(true, Ordering::Relaxed);
+        responses.unwrap()
+    });
+    responses
+        .iter()
+        .for_each(|response| assert!(!response.text.contains("peer connections"), "{}", response.text));
+    wait_until("the landing succeeds", || remote.call_api(FAR_1, "POST", "/merges", &request).status == 200);
 }

@@ -281,7 +281,8 @@ impl Client {
         mut get_timeout: impl FnMut() -> Option<Duration>,
     ) -> Result<T> {
         let is_retryable = |error: &RequestError| {
-            error.is_refusal() || (method == Method::GET && matches!(error, RequestError::Transport { .. }))
+            let may_be_transient = error.is_unavailable() || matches!(error, RequestError::Transport { .. });
+            error.is_refusal() || (method == Method::GET && may_be_transient)
         };
         self.run_with_failover(
             |error| error.downcast_ref().is_some_and(is_retryable),

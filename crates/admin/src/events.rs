@@ -1,11 +1,12 @@
 //! The `events` command.
 
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use refquorum_config::{FileAccess, replace_file};
 use refquorum_types::RepositoryName;
 use serde::Deserialize;
 use serde_json::Value;
@@ -13,7 +14,6 @@ use serde_json::Value;
 use crate::client::{Client, RequestError};
 use crate::connection::ConnectionArguments;
 use crate::output::Output;
-use crate::synced_file::write_and_sync;
 
 const WAIT_SECONDS: u64 = 20;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -57,9 +57,7 @@ fn read_cursor_file(path: &Path) -> Result<Option<String>> {
 }
 
 fn write_cursor_file(path: &Path, cursor: &str) -> Result<()> {
-    let file = tempfile::NamedTempFile::new_in(std::path::absolute(path)?.parent().unwrap_or(path))?;
-    write_and_sync(file.as_file(), |mut file| Ok(writeln!(file, "{cursor}")?))?;
-    Ok(file.persist(path).map(drop)?)
+    Ok(replace_file(path, &format!("{cursor}\n"), FileAccess::Secret)?)
 }
 
 fn format_event(event: &Value) -> String {

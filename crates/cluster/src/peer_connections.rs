@@ -9,7 +9,7 @@ use crate::{Error, NodeContext, Result};
 
 /// These connections may take this fraction of the descriptor limit. Client connections take up to 9/16, and uploads 1/8.
 const DESCRIPTOR_DIVISOR: u64 = 8;
-/// Landings leave this fraction of the connections to transfers, and long polls leave as much again to landings.
+/// Landings leave this fraction of the connections to transfers. Long polls leave as much again, half of it only to landings.
 const RESERVE_DIVISOR: u64 = 4;
 
 /// As the extension of a proxied request, it replaces the default.
@@ -19,6 +19,8 @@ pub enum ConnectionUse {
     Transfer,
     /// It can hold its connection for minutes in a queue.
     Landing,
+    /// A read of an event log for one consumer. One event can wake all long polls at once.
+    EventRead,
     LongPoll,
 }
 
@@ -38,6 +40,7 @@ impl NodeContext {
         let max_count = match connection_use {
             ConnectionUse::Transfer => total_count,
             ConnectionUse::Landing => total_count - reserved_count,
+            ConnectionUse::EventRead => total_count - reserved_count - reserved_count / 2,
             ConnectionUse::LongPoll => total_count - 2 * reserved_count,
         };
         let reference = self.peer_connections.0.clone();

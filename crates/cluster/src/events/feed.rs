@@ -214,7 +214,7 @@ impl Events {
         request: R,
     ) -> Result<Option<R::Response>> {
         let node = feed.topology.sources[source_index].node;
-        let _permit = self.context.reserve_connection_with(node, ConnectionUse::Transfer)?;
+        let _permit = self.context.reserve_connection_with(node, ConnectionUse::EventRead)?;
         Ok(self.call_source(feed, source_index, request).await)
     }
 

@@ -1,7 +1,7 @@
 //! A push to `refs/land/BRANCH`, which lands its commits on `refs/heads/BRANCH`.
 
 use bytes::Bytes;
-use refquorum_cluster::{LandingRequest, RefUpdate, Repository, Selector};
+use refquorum_cluster::{LandingRequest, Repository};
 use refquorum_git::pkt_line::{Band, encode_band};
 use refquorum_git::receive_pack::{PushRequest, encode_rewritten_report};
 use refquorum_types::RefName;
@@ -44,25 +44,6 @@ pub(super) fn is_landing(call: &Call<'_>, request: &PushRequest) -> bool {
             || !call.claims.get_write_scope().has_match(&String::from_utf8_lossy(&command.name))
             || !matches!(find_option(request, "method"), Ok(None))
     })
-}
-
-/// Git requests the creation of a stored ref that the advertisement hides. If that ref has the new value already, turns the
-/// creation into an update without an effect.
-pub(super) async fn resolve_hidden_refs(repository: &Repository, updates: &mut [RefUpdate]) -> Result<()> {
-    let is_hidden = |update: &RefUpdate| {
-        update.old_oid.is_none() && update.name.as_str().as_bytes().starts_with(LAND_PREFIX)
-    };
-    let hidden_updates = Vec::from_iter(updates.iter_mut().filter(|update| is_hidden(update)));
-    if !hidden_updates.is_empty() {
-        let selectors =
-            Vec::from_iter(hidden_updates.iter().map(|update| Selector::Name(update.name.clone())));
-        let snapshot = Box::pin(repository.read_refs(selectors)).await?;
-        for update in hidden_updates {
-            let stored_oid = snapshot.get_ref(update.name.as_str()).map(|target| target.oid);
-            update.old_oid = stored_oid.filter(|oid| update.new_oid == Some(*oid));
-        }
-    }
-    Ok(())
 }
 
 /// Appends a message for the user if an ordinary push has written a name under `refs/land/`.

@@ -24,7 +24,7 @@ use refquorum_transport::body::box_body;
 use refquorum_types::{NodeId, RefName, RepositoryName};
 use tokio::sync::Notify;
 
-use super::landing::{encode_stored_notice, is_landing, land_push, resolve_hidden_refs};
+use super::landing::{encode_stored_notice, is_landing, land_push};
 use super::push_connection::consume_push_permission;
 use super::upload::{CommandSection, Upload};
 use crate::audit_log::annotate_request;
@@ -290,7 +290,6 @@ async fn apply_commands(
     let update_results = if updates.is_empty() || (is_atomic && has_rejection) {
         vec![Err(RefError::AtomicFailure); updates.len()]
     } else {
-        resolve_hidden_refs(repository, &mut updates).await?;
         let (mut writer, mut pack) = (call.build_writer(), None);
         if updates.iter().any(|update| update.new_oid.is_some()) {
             let (data, streams) = upload.take_pack(call.server).await?;
