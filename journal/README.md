@@ -106,6 +106,7 @@ Each entry records one design decision, with the options that were tried and the
 - [Retaining deleted repositories](undelete.md)
 - [Drafts that are not part of the product](unmerged-drafts.md)
 - [The cost of validation](validation-cost.md)
+- [Where the time of the main job goes](where-the-time-goes.md)
 - [Writing small packs once](write-once.md)
 - [Write rules are settings in the root, and a transaction carries its token](write-rules.md)
 - [Types for the invariants of a write](write-types.md)

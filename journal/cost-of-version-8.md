@@ -14,5 +14,19 @@ The candidate has the first fix of each bug, but not the corrections that follow
 | Refused landings | 0, 0, 0 | 14%, 10%, 14% |
 | Landing median, east, ms | 24, 25, 26 | 1,532, 1,262, 1,655 |
 
-A push takes about 0.3 ms longer, and keeps its two round trips. The capacity of one branch for landings has fallen below the offered load. The likely cause, which was
-not profiled, is [the comparison of each change with the commits since its base](landed-commits.md); all changes of this load have one base.
+A push takes about 0.3 ms longer, and keeps its two round trips. The capacity of one branch for landings has fallen to about the offered load.
+
+## Landing after the corrections
+
+The same load, three alternating runs under `perf record`:
+
+| measure | 57290089 | 52fde175 |
+| --- | --- | --- |
+| Changes landed per second | 1,980, 1,983, 1,954 | 1,785, 1,517, 1,982 |
+| Refused landings | 0, 0, 0 | 0, 8%, 0 |
+| Median over all sites, ms | 24, 25, 23 | 60, 1,098, 30 |
+| Batches in 8 s | 781, 759, 814 | 407, 149, 582 |
+
+The first guess was that [the comparison with the commits since the base](landed-commits.md) uses much CPU time. The profiles do not show that: the threads that merge have under 3% of the
+samples in both versions, or under 6% in the slowest run. Each batch takes longer, and its slow step is not identified. The refusals are those of the limit on peer connections (B476),
+which a backlog of 1,875 changes reaches.
