@@ -22,6 +22,7 @@ use super::marker::check_transfer_finished;
 use super::recorded_settings::RecordedSettings;
 use super::revocations::export_revocations;
 use super::shard::Shard;
+use super::volumes::VolumeRecords;
 use crate::bulk::{Outcome, Selection};
 use crate::client::{Client, RefMap, RepositoryDescription, allow_missing_repository, is_missing_repository};
 use crate::output::Output;
@@ -65,7 +66,12 @@ pub(crate) fn export_repositories(
         false => id.is_empty() || shard.contains_key(id),
     });
     let clocks = &Clocks::measure_cluster(client)?;
+    let volumes = VolumeRecords::from_environment();
+    volumes.check_mounted(export_directory)?;
     let directory_lock = DirectoryLock::lock_directory(export_directory)?;
+    if let Err(error) = volumes.record_volume(export_directory) {
+        eprintln!("warning: a later export will not detect that this volume is unmounted: {error:#}");
+    }
     // A killed run must not leave repositories without the revocations. The last step reports a failure.
     _ = export_revocations(client, export_directory, &directory_lock, clocks);
     // The repository that was exported, or has failed, under each name.
@@ -106,6 +112,8 @@ pub(crate) fn export_repositories(
         let Some((name, _)) = pending_ids.first_key_value() else { break };
         ensure!(listing_count < MAX_LISTING_COUNT, "{name} has no export, because it is renamed repeatedly");
     }
+    // The lock does not prevent a lazy unmount.
+    volumes.check_mounted(export_directory)?;
     result.and(export_revocations(client, export_directory, &directory_lock, clocks))
 }
 

@@ -26,6 +26,7 @@ mod shard;
 mod source;
 mod upload;
 mod version_6;
+mod volumes;
 
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
