@@ -56,6 +56,9 @@ pub enum Header {
         repository: RepositoryId,
         start_position: LogPosition,
         start_ms: u64,
+        /// The bytes of the young entries that a pack has too, if the collection has counted them.
+        #[serde(with = "refquorum_types::added_field")]
+        packed_young_bytes: Option<u64>,
     },
     /// Deletes the state of `repository`. Its objects are unusable until `FinishRemoval`.
     BeginRemoval {

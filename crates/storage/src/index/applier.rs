@@ -110,7 +110,10 @@ impl<'a> Applier<'a> {
                     old.map(|old| Schedule { next_due_ms: None, ..old })
                 })?;
             }
-            Header::FinishCollection { repository, start_position, start_ms } => {
+            Header::FinishCollection { repository, start_position, start_ms, packed_young_bytes } => {
+                if let Some(byte_count) = packed_young_bytes {
+                    self.get_object_usage(&repository)?.packed_young_bytes = byte_count;
+                }
                 self.update_schedule(&repository, |old| {
                     old.filter(|old| old.position > start_position || old.latest_due_ms > start_ms).map(
                         |old| Schedule {

@@ -208,7 +208,8 @@ pub struct RepositoryUsage {
     pub segments: PackSize,
     #[serde(with = "refquorum_types::added_field")]
     pub branch_packs: PackSize,
-    /// The part of `stored_bytes` that packing has copied but not yet deleted. Every deletion reduces it.
+    /// The part of `stored_bytes` that packing has copied but not yet deleted. Every deletion reduces it, and a
+    /// collection counts it again.
     #[serde(with = "refquorum_types::added_field")]
     pub packed_young_bytes: u64,
 }

@@ -162,11 +162,34 @@ impl ObjectStore {
         if result.has_pinned_garbage || result.postponement_cause.is_some() {
             self.schedule_collection();
         }
+        // A damaged pack index, whose lookup requests its repair, leaves the count unchanged.
+        let packed_young_bytes = has_packs.then(|| self.count_packed_young_bytes(urgency).ok()).flatten();
         let repository = self.repository.clone();
-        let position =
-            self.engine.append_header(&Header::FinishCollection { repository, start_position, start_ms });
+        let position = self.engine.append_header(&Header::FinishCollection {
+            repository,
+            start_position,
+            start_ms,
+            packed_young_bytes,
+        });
         self.engine.block_until_indexed(position)?;
         Ok(result)
+    }
+
+    /// Returns the bytes of the young entries that a pack has too. The caller holds `maintenance_lock`.
+    fn count_packed_young_bytes(&self, urgency: Urgency) -> io::Result<u64> {
+        self.engine.block_until_all_indexed()?;
+        let object_count = self.engine.index.get_object_usage(&self.repository)?.object_count;
+        let pacer =
+            self.engine.write_load.create_pacer(urgency).expire_after(object_count / PACED_GROWTH_DIVISOR);
+        let (packs, mut byte_count) = (self.load_packs()?, Ok(0));
+        self.scan_unordered_entries(&pacer, &mut |entry| {
+            pacer.pace_task();
+            if let Ok(sum) = byte_count {
+                let packed = packs.find_oldest_entry(&entry.oid, usize::MAX);
+                byte_count = packed.map(|packed| sum + packed.map_or(0, |_| entry.header.compressed_size));
+            }
+        })?;
+        byte_count
     }
 
     /// Schedules a collection for objects that may never get a ref, unless this instance has done so since

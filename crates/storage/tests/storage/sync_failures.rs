@@ -262,9 +262,7 @@ fn counts_each_object_once_after_any_interruption_of_its_packing() {
     }
 }
 
-/// Shows the open bug B244.
 #[test]
-#[should_panic(expected = "stored_bytes counts duplicates after the collection: blob_count=24, sync_index=1")]
 fn counts_each_object_once_if_a_collection_follows_its_interrupted_packing() {
     collect_after_each_interruption(8);
 }
