@@ -43,6 +43,8 @@ pub enum InsertError {
     InvalidManifest(String),
     #[error("the repository would have {size} bytes, which exceeds max_stored_size={limit}")]
     SizeLimit { size: u64, limit: u64 },
+    #[error("whether the pack fits in max_stored_size={limit} depends on insertions in progress")]
+    UndecidedSize { limit: u64 },
     #[error("the duplicates in the pack are too large for a bounded verification")]
     WouldBlock,
     #[error("cannot store the pack: {0}")]

@@ -123,7 +123,8 @@ impl ConfirmedRepository {
         Self { other_credentials: credentials.to_vec(), ..self }
     }
 
-    /// Stores and pins a validated pack, unless it exceeds `max_stored_size` or the repository is purged.
+    /// Stores and pins a validated pack, unless it exceeds `max_stored_size` or the repository is purged. Fails with
+    /// [`io::ErrorKind::ResourceBusy`] if other insertions decide whether it fits, and it cannot wait for their end.
     ///
     /// The erasure permit covers only the insertion. An erasure waits for every permit, and must wait neither for a
     /// validation nor for its own request.
@@ -131,9 +132,17 @@ impl ConfirmedRepository {
         &self,
         pack: IndexedPack,
         max_stored_size: Option<u64>,
+        may_block: bool,
     ) -> Result<Pin, GitError> {
         let _permit = self.handle.transfer.gate.acquire_permit()?;
-        self.handle.objects.insert_pushed_pack(pack, max_stored_size).map_err(|error| match error {
+        let result = match may_block {
+            true => self.handle.objects.insert_pushed_pack(pack, max_stored_size),
+            false => self.handle.objects.try_insert_pushed_pack(pack, max_stored_size),
+        };
+        result.map_err(|error| match error {
+            error @ InsertError::UndecidedSize { .. } => {
+                io::Error::new(io::ErrorKind::ResourceBusy, error).into()
+            }
             InsertError::SizeLimit { size, limit } => {
                 GitError::LimitExceeded { name: MAX_STORED_SIZE_NAME, limit, actual: size }
             }

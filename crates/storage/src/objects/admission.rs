@@ -2,16 +2,23 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::time::Duration;
 
 use refquorum_git::{EntrySource, IndexedPack, PackData};
 use refquorum_types::LogPosition;
+use tokio::time::Instant;
 
 use super::duplicates::{DuplicateVerifier, Verification};
-use super::insert::is_logged;
+use super::insert::{is_logged, list_delta_bases};
 use super::{ObjectStore, Pin};
+use crate::scheduler::sleep_thread;
 use crate::{DiskSpace, InsertError, SpaceUse};
 
-/// The admitted bytes that the index does not count yet. They are tracked only under a size limit.
+/// How long a pack waits for the insertions that decide whether it fits. It exceeds the timeout of a transaction.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
+const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// The admitted bytes that the index may not count yet. They are tracked only under a size limit.
 #[derive(Default)]
 pub(super) struct UnindexedBytes {
     total_bytes: u64,
@@ -61,19 +68,48 @@ impl ObjectStore {
         DuplicateVerifier::new(self).record_damaged_objects(&duplicates, verification).map(drop)
     }
 
-    /// Like [`Self::insert_pack`], for the pack of a client. `max_stored_size` limits the repository's bytes.
+    /// Like [`Self::insert_pack`], for the pack of a client. `max_stored_size` limits the repository's bytes. Near that
+    /// limit, it waits for the other insertions and the index.
     pub fn insert_pushed_pack(
         &self,
         pack: IndexedPack,
         max_stored_size: Option<u64>,
     ) -> Result<Pin, InsertError> {
+        self.insert_limited_pack(pack, max_stored_size, RESERVATION_TIMEOUT)
+    }
+
+    /// Like [`Self::insert_pushed_pack`], but fails with [`InsertError::UndecidedSize`] instead of waiting.
+    pub fn try_insert_pushed_pack(
+        &self,
+        pack: IndexedPack,
+        max_stored_size: Option<u64>,
+    ) -> Result<Pin, InsertError> {
+        self.insert_limited_pack(pack, max_stored_size, Duration::ZERO)
+    }
+
+    fn insert_limited_pack(
+        &self,
+        pack: IndexedPack,
+        max_stored_size: Option<u64>,
+        timeout: Duration,
+    ) -> Result<Pin, InsertError> {
         self.check_pack(&pack, |growth_bytes| SpaceUse::PushedObjects { growth_bytes })?;
         let Some(limit) = max_stored_size else { return self.store_pack(pack, Verification::Unbounded) };
-        let (pack_bytes, _pin) = self.measure_new_entries(&pack)?;
-        if pack_bytes == 0 {
-            return self.store_pack(pack, Verification::Unbounded);
-        }
-        self.reserve_bytes(pack_bytes, limit)?;
+        let deadline = Instant::now() + timeout;
+        let (pack_bytes, _pin) = loop {
+            // Another insertion may have stored the same objects since the last iteration.
+            let (pack_bytes, pin) = self.measure_new_entries(&pack)?;
+            if pack_bytes == 0 {
+                return self.store_pack(pack, Verification::Unbounded);
+            }
+            match self.reserve_bytes(pack_bytes, limit) {
+                Err(InsertError::UndecidedSize { .. }) if Instant::now() < deadline => {
+                    sleep_thread(RESERVATION_POLL_INTERVAL);
+                    self.engine.block_until_all_indexed()?;
+                }
+                result => break result.map(|()| (pack_bytes, pin))?,
+            }
+        };
         let result = self.store_pack(pack, Verification::Unbounded);
         self.release_bytes(pack_bytes, true);
         result
@@ -83,11 +119,12 @@ impl ObjectStore {
     pub fn measure_new_entries(&self, pack: &IndexedPack) -> io::Result<(u64, Pin)> {
         // The objects that the insertion skips do not count, so they must stay until then.
         let pin = self.register_pin(pack.manifest.entries.iter().map(|entry| entry.oid).collect());
-        // `store_new_entries` compares a logged pack only with the young tier.
-        let find_duplicate = if is_logged(&pack.data) { Self::find_young_entry } else { Self::find_entry };
-        let mut pack_bytes = 0;
+        let (bases, mut pack_bytes) =
+            (is_logged(&pack.data).then(|| list_delta_bases(&pack.manifest.entries)), 0);
         for entry in &pack.manifest.entries {
-            if find_duplicate(self, &entry.oid)?.is_none() {
+            if self.find_young_entry(&entry.oid)?.is_none()
+                && self.find_packed_duplicate(entry, bases.as_ref())?.is_none()
+            {
                 pack_bytes += entry.header.compressed_size;
             }
         }
@@ -103,7 +140,8 @@ impl ObjectStore {
         }
     }
 
-    /// Counts `pack_bytes` towards the size of the repository, unless that would exceed `limit`.
+    /// Counts `pack_bytes` towards the size of the repository, unless that would exceed `limit`. Only the indexed bytes
+    /// justify [`InsertError::SizeLimit`], because the index may count another reservation already, or that may fail.
     pub fn reserve_bytes(&self, pack_bytes: u64, limit: u64) -> Result<(), InsertError> {
         let unindexed = &mut *self.unindexed_bytes.lock();
         let indexed_position = self.engine.index_queue.get_indexed_position();
@@ -111,9 +149,12 @@ impl ObjectStore {
             unindexed.total_bytes -= bytes;
         }
         let stored_bytes = self.engine.index.get_object_usage(&self.repository)?.add_tiers(1).stored_bytes;
-        let size = stored_bytes + unindexed.total_bytes + pack_bytes;
+        let size = stored_bytes + pack_bytes;
         if size > limit {
             return Err(InsertError::SizeLimit { size, limit });
+        }
+        if size + unindexed.total_bytes > limit {
+            return Err(InsertError::UndecidedSize { limit });
         }
         unindexed.total_bytes += pack_bytes;
         Ok(())

@@ -5,9 +5,10 @@
 use std::cell::OnceCell;
 use std::io;
 
-use refquorum_git::{EntryHeader, EntrySource, ObjectCache, PackEntry, StoredEntry};
+use refquorum_git::{EntryHeader, EntrySource, ObjectCache, PackEntry, PackManifest, StoredEntry};
 use refquorum_types::ObjectId;
 
+use super::insert::list_delta_bases;
 use super::repair::OBJECT_CACHE_BYTES;
 use super::{Damage, ObjectStore};
 use crate::InsertError;
@@ -23,6 +24,10 @@ pub enum Verification {
     /// For a thread that other repositories share. Larger ones cause [`InsertError::WouldBlock`].
     Bounded,
     Unbounded,
+}
+
+fn estimate_cost(StoredEntry { header, .. }: &StoredEntry) -> u64 {
+    (header.size + READ_COST_BYTES) * (1 + u64::from(header.get_depth()))
 }
 
 pub(super) struct DuplicateVerifier<'a> {
@@ -53,11 +58,9 @@ impl<'a> DuplicateVerifier<'a> {
         duplicates: &[(&PackEntry, StoredEntry)],
         verification: Verification,
     ) -> Result<Vec<PackEntry>, InsertError> {
-        let estimate_cost = |(_, StoredEntry { header, .. }): &(_, StoredEntry)| {
-            (header.size + READ_COST_BYTES) * (1 + u64::from(header.get_depth()))
-        };
         if verification == Verification::Bounded
-            && duplicates.iter().map(estimate_cost).sum::<u64>() > MAX_BOUNDED_COST_BYTES
+            && duplicates.iter().map(|(_, stored)| estimate_cost(stored)).sum::<u64>()
+                > MAX_BOUNDED_COST_BYTES
         {
             return Err(InsertError::WouldBlock);
         }
@@ -85,6 +88,17 @@ impl<'a> DuplicateVerifier<'a> {
 }
 
 impl ObjectStore {
+    /// Returns whether an insertion of the logged pack of `manifest` hashes at most about `max_cost_bytes` of duplicates.
+    pub fn has_duplicates_within(&self, manifest: &PackManifest, max_cost_bytes: u64) -> io::Result<bool> {
+        let (bases, mut cost_bytes) = (list_delta_bases(&manifest.entries), 0u64);
+        for entry in &manifest.entries {
+            let stored =
+                self.find_young_entry(&entry.oid)?.or(self.find_packed_duplicate(entry, Some(&bases))?);
+            cost_bytes = cost_bytes.saturating_add(stored.as_ref().map_or(0, estimate_cost));
+        }
+        Ok(cost_bytes <= max_cost_bytes)
+    }
+
     /// Like [`Self::verify_duplicates`], for a replica that has only the `oids` of the pack. Blocks.
     pub fn verify_objects(&self, oids: &[ObjectId]) -> io::Result<()> {
         let (_pin, cache) = (self.register_pin(oids.into()), ObjectCache::new(OBJECT_CACHE_BYTES));

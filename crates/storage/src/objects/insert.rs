@@ -2,7 +2,7 @@
 //!
 //! A duplicate replaces only a damaged entry, and is then stored whole. Every delta is thus stored after its base, which rules out
 //! delta cycles. Maintenance only replaces an entry with a copy of itself, the whole object, or a delta against a whole entry.
-//! A small insertion ignores the packs, so it can duplicate a packed object: see [`super::select_base`].
+//! A young entry can still duplicate a packed object: see [`ObjectStore::find_packed_duplicate`] and [`super::select_base`].
 
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -118,6 +118,15 @@ impl ObjectStore {
         Ok(pin)
     }
 
+    /// Stores each entry of `pack` that the young tier lacks, even if a pack has its object. Tests use it to create the
+    /// duplicates that the releases up to 0.7.0 stored.
+    #[doc(hidden)]
+    pub fn insert_duplicates(&self, IndexedPack { manifest, data }: IndexedPack) -> io::Result<()> {
+        self.schedule_collection();
+        self.store_entries(&manifest.entries, self.prepare_payload(data)?, |_, current| current.is_none())
+            .map(drop)
+    }
+
     pub(super) fn prepare_payload(&self, data: PackData) -> io::Result<Payload> {
         let spool_file = match data {
             PackData::Memory(bytes) if is_logged(&data) => {
@@ -180,23 +189,37 @@ impl ObjectStore {
         Ok(())
     }
 
-    /// Stores those of the pinned `entries` that are absent, and verifies the stored entries of the others. Only a file,
-    /// whose insertion blocks anyway, is compared with the packs.
+    /// Returns the packed entry for which an insertion skips `entry`. `logged_bases` has the delta bases of a logged pack.
+    ///
+    /// A logged entry is stored if a pack index is unreadable, so that small pushes continue until its repair. So is a whole
+    /// base whose packed entry is a delta, because the recorded depths rely on it. A damaged object is always replaced.
+    pub(super) fn find_packed_duplicate(
+        &self,
+        entry: &PackEntry,
+        logged_bases: Option<&OidSet>,
+    ) -> io::Result<Option<StoredEntry>> {
+        let result = self.find_packed_entry(&entry.oid);
+        let Some(bases) = logged_bases.filter(|_| !self.is_object_damaged(&entry.oid)) else { return result };
+        let is_whole_base = entry.header.delta.is_none() && bases.contains(&entry.oid);
+        Ok(result.ok().flatten().filter(|packed| !is_whole_base || packed.header.delta.is_none()))
+    }
+
+    /// Stores those of the pinned `entries` that are absent, and verifies the stored entries of the others.
     fn store_new_entries(
         &self,
         entries: &[PackEntry],
         payload: Payload,
         insertion: &mut Insertion<'_>,
     ) -> Result<LogPosition, InsertError> {
-        let (lookup, is_file) = (self.look_up_entries(entries), matches!(payload, Payload::File { .. }));
+        let lookup = self.look_up_entries(entries);
+        let logged_bases = matches!(payload, Payload::Logged(_)).then(|| list_delta_bases(entries));
         let mut are_packed = Vec::new();
         let mut verify_duplicates = || {
             let mut duplicates = Vec::new();
             // An entry that only the overlay has is too recent to need a verification.
             for (entry, indexed) in entries.iter().zip(lookup.entries.iter().flatten()) {
-                let is_compared = is_file || self.is_object_damaged(&entry.oid);
-                let packed = if is_compared { self.find_packed_entry(&entry.oid)? } else { None };
-                are_packed.extend(is_file.then_some(packed.is_some()));
+                let packed = self.find_packed_duplicate(entry, logged_bases.as_ref())?;
+                are_packed.push(packed.is_some());
                 let stored = indexed.filter(|indexed| self.is_visible(indexed)).or(packed);
                 duplicates.extend(stored.map(|stored| (entry, stored)));
             }
@@ -372,6 +395,10 @@ impl ObjectStore {
         overlay.superseding_position = position;
         position
     }
+}
+
+pub(super) fn list_delta_bases(entries: &[PackEntry]) -> OidSet {
+    entries.iter().filter_map(|entry| Some(entry.header.delta?.base)).collect()
 }
 
 /// Returns whether `data` becomes a [`Payload::Logged`].

@@ -96,7 +96,7 @@ fn rewrites_a_pack_whose_damaged_object_has_an_intact_older_copy() {
     let (store, content) = (storage.open_objects(&REPOSITORY), generate_bytes(0, 100));
     // The second pack is too small for a merge, and gets a duplicate of `content`.
     for seeds in [1..40, 40..50] {
-        insert_blob(&store, &content);
+        insert_duplicate_blob(&store, &content);
         seeds.for_each(|seed| _ = insert_blob(&store, &generate_bytes(seed, 100)));
         store.pack_objects(None).unwrap();
     }

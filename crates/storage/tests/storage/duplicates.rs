@@ -117,7 +117,7 @@ fn check_maintenance(size: usize, drop_duplicate: impl Fn(&Storage, &ObjectStore
         } else {
             builder.add_blob(&content)
         };
-        store.insert_pack(builder.build_pack()).unwrap();
+        store.insert_duplicates(builder.build_pack()).unwrap();
         let (storage, store) = damage_entry(&fixture, storage, entry);
         drop_duplicate(&storage, &store, oids.clone());
         assert_blob(&store, &content);
@@ -148,7 +148,7 @@ fn collection_keeps_the_young_duplicate_of_a_damaged_entry() {
     store.insert_pack(builder.build_pack()).unwrap();
     store.pack_objects(None).unwrap();
     let entry = find_entry(&storage, &hash_blob(&content));
-    insert_blob(&store, &content);
+    insert_duplicate_blob(&store, &content);
     let (storage, store) = damage_entry(&fixture, storage, entry);
     storage.collect_garbage(&REPOSITORY, || Ok(vec![tree])).unwrap();
     assert_blob(&store, &content);

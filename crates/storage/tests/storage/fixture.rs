@@ -259,6 +259,13 @@ pub fn insert_blob(store: &ObjectStore, content: &[u8]) -> ObjectId {
     oid
 }
 
+/// Stores `content` in the young tier, even if a pack has it.
+pub fn insert_duplicate_blob(store: &ObjectStore, content: &[u8]) {
+    let mut builder = PackBuilder::default();
+    builder.add_blob(content);
+    store.insert_duplicates(builder.build_pack()).unwrap();
+}
+
 pub fn read_blob(store: &ObjectStore, oid: &ObjectId) -> refquorum_git::Result<Vec<u8>> {
     Ok(ObjectReader::new(store, &ObjectCache::new(1 << 20), CacheKey(0)).read_object(oid)?.data.to_vec())
 }

@@ -10,8 +10,8 @@ use rand::rngs::StdRng;
 use refquorum_git::delta::create_delta;
 use refquorum_git::object::{FileMode, Signature, TreeEntry, encode_commit, encode_tree, visit_links};
 use refquorum_git::{
-    CacheKey, EntrySource, Error, Limits, MAX_DELTA_DEPTH, ObjectCache, ObjectKind, ObjectReader, PackData,
-    PackWriter, StoredEntry, hash_object, index_pack,
+    CacheKey, EntrySource, Error, IndexedPack, Limits, MAX_DELTA_DEPTH, ObjectCache, ObjectKind,
+    ObjectReader, PackData, PackWriter, StoredEntry, hash_object, index_pack,
 };
 use refquorum_storage::{InsertError, ObjectStore, Pin};
 use refquorum_types::{ObjectFormat, ObjectId, RefName};
@@ -96,10 +96,17 @@ impl Revision {
             Err(Error::MissingObject { .. }) => return None,
             result => result.unwrap(),
         };
-        match store.insert_pack(pack) {
-            Err(InsertError::MissingPrerequisites(_)) => None,
-            result => Some((next, result.unwrap())),
+        let PackData::Memory(bytes) = &pack.data else { unreachable!("the pack is in memory") };
+        let copy = IndexedPack { manifest: pack.manifest.clone(), data: PackData::Memory(bytes.clone()) };
+        let pin = match store.insert_pack(pack) {
+            Err(InsertError::MissingPrerequisites(_)) => return None,
+            result => result.unwrap(),
+        };
+        // Half of the pushes leave duplicates of packed objects, like those of release 0.7.0.
+        if next.get_oid().as_bytes()[0].is_multiple_of(2) {
+            store.insert_duplicates(copy).unwrap();
         }
+        Some((next, pin))
     }
 
     pub fn push_commits(&self, store: &ObjectStore, commit_count: usize, random: &mut StdRng) -> Self {

@@ -56,6 +56,29 @@ fn holds_the_size_limit_against_concurrent_and_unindexed_packs() {
 }
 
 #[test]
+fn rejects_no_pack_for_the_reservation_of_another() {
+    for is_other_stored in [true, false] {
+        let fixture = Fixture::new();
+        let storage = fixture.open_storage();
+        let (store, size) = (storage.open_objects(&REPOSITORY), get_stored_size(&build_pack(0, 10_000)));
+        let limit = size * if is_other_stored { 2 } else { 1 } + size / 2;
+        store.reserve_bytes(size, limit).unwrap();
+        if is_other_stored {
+            store.insert_pack(build_pack(0, 10_000)).unwrap();
+            index_all_records(&storage);
+        }
+        let result = store.try_insert_pushed_pack(build_pack(1, 10_000), Some(limit));
+        assert!(matches!(result, Err(InsertError::UndecidedSize { .. })), "result={result:?}");
+        // The end of the reservation follows a record that is not indexed yet.
+        storage.put_metadata(b"key", Some(b"value"));
+        store.release_bytes(size, true);
+        store.insert_pushed_pack(build_pack(1, 10_000), Some(limit)).unwrap();
+        let result = store.insert_pushed_pack(build_pack(2, 10_000), Some(limit));
+        assert!(matches!(result, Err(InsertError::SizeLimit { .. })), "result={result:?}");
+    }
+}
+
+#[test]
 fn deletes_only_unused_segments_to_start_on_a_full_disk() {
     let fixture = Fixture::new();
     let storage = fixture.open_storage();
@@ -92,8 +115,8 @@ fn counts_only_the_absent_objects_of_a_pack_against_the_size_limit() {
         store.insert_pushed_pack(pack, Some(limit)).map(drop)
     };
     push_blobs(10, 115_000, false).unwrap();
-    // The objects are packed in the second iteration, and only a file pack skips packed objects.
-    for is_file in [false, true] {
+    // The objects are packed after the first iteration.
+    for is_file in [false, true, false] {
         push_blobs(10, 1, is_file).unwrap();
         push_blobs(11, 115_000, is_file).unwrap();
         assert!(matches!(push_blobs(12, 115_000, is_file), Err(InsertError::SizeLimit { .. })));
@@ -115,8 +138,7 @@ fn holds_the_size_limit_against_logged_duplicates_of_packed_objects() {
             storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes
         };
         let limit = get_stored_bytes();
-        let result = store.insert_pushed_pack(builder.build_pack(), Some(limit));
-        assert!(matches!(result, Ok(_) | Err(InsertError::SizeLimit { .. })), "result={result:?}");
+        store.insert_pushed_pack(builder.build_pack(), Some(limit)).unwrap();
         assert_eq!(get_stored_bytes(), limit, "blob_size={blob_size}");
     }
 }

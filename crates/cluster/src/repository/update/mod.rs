@@ -195,6 +195,9 @@ impl Repository {
         match update.run_stages(pack).await {
             Err(Error::NoQuorum(_)) if self.has_left_seat() => return Err(Error::Moved),
             Err(Error::Git(_)) if self.handle.transfer.gate.is_deleted() => return Err(Error::Moved),
+            Err(Error::Git(GitError::Io(error))) if error.kind() == std::io::ErrorKind::ResourceBusy => {
+                return Err(Error::Overloaded(error.to_string()));
+            }
             result => result?,
         }
         if let ([RefUpdate { name, .. }], [result, ..]) = (updates, &update.results[..]) {

@@ -24,6 +24,8 @@ const MAX_REQUESTED_OID_COUNT: usize = 1 << 16;
 /// The receivers of an attachment verify the stored objects on which it relies while reads of its refs wait. A pack
 /// that relies on more bytes is replicated before its transaction.
 const MAX_ATTACHED_DEPENDENCY_BYTES: u64 = 32 << 20;
+/// Likewise for the stored objects that an attachment repeats, which the receivers inflate and hash.
+const MAX_ATTACHED_DUPLICATE_BYTES: u64 = 32 << 20;
 /// The insertion of a pack that relies on more bytes runs on the blocking pool.
 const MAX_INLINE_DEPENDENCY_BYTES: u64 = 4 << 20;
 
@@ -55,8 +57,9 @@ impl Repository {
     /// Returns `None` if `pack` cannot travel with the Accept.
     pub(super) fn build_attachment(&self, pack: &IndexedPack) -> io::Result<Option<Bytes>> {
         let Some(attachment) = encode_attachment(pack) else { return Ok(None) };
-        let is_small =
-            self.handle.objects.has_dependencies_within(&pack.manifest, MAX_ATTACHED_DEPENDENCY_BYTES)?;
+        let objects = &self.handle.objects;
+        let is_small = objects.has_dependencies_within(&pack.manifest, MAX_ATTACHED_DEPENDENCY_BYTES)?
+            && objects.has_duplicates_within(&pack.manifest, MAX_ATTACHED_DUPLICATE_BYTES)?;
         Ok(is_small.then_some(attachment))
     }
 
@@ -81,6 +84,15 @@ impl ConfirmedRepository {
         pack: ValidatedPack,
         new_oids: &[ObjectId],
     ) -> Result<(StoredPack, Pin), GitError> {
+        self.store_validated_pack(pack, new_oids, true)
+    }
+
+    fn store_validated_pack(
+        &self,
+        pack: ValidatedPack,
+        new_oids: &[ObjectId],
+        may_block: bool,
+    ) -> Result<(StoredPack, Pin), GitError> {
         let ValidatedPack { pack, prerequisites, linked_oids, prerequisites_pin: _pin } = pack;
         let size = get_stored_size(&pack);
         if size > 0 {
@@ -95,7 +107,7 @@ impl ConfirmedRepository {
         let offer_pack = || self.repositories.transfer.offer_pushed_pack(&self.handle.id, &pack, new_oids);
         let pushed_pack = attachment.is_none().then(offer_pack).transpose()?;
         let max_stored_size = self.get_settings().max_stored_size;
-        let pin = self.insert_pack(pack, max_stored_size)?;
+        let pin = self.insert_pack(pack, max_stored_size, may_block)?;
         let checked_size_limit = (size > 0).then_some(max_stored_size.unwrap_or(u64::MAX));
         let attachment = attachment.unwrap_or_default();
         Ok((
@@ -114,7 +126,7 @@ impl ConfirmedRepository {
 }
 
 impl Update<'_> {
-    /// Returns false if `pack` exceeds `max_stored_size`, which is final only after a read of all refs, or if the
+    /// Returns false if `pack` may exceed `max_stored_size`, which is final only after a read of all refs, or if the
     /// verification of its dependencies would stall an async worker.
     pub(super) fn store_inline_pack(
         &mut self,
@@ -128,8 +140,9 @@ impl Update<'_> {
         {
             return Ok(false);
         }
-        let (stored_pack, pin) = match confirmed.store_pack(pack, &[]) {
+        let (stored_pack, pin) = match confirmed.store_validated_pack(pack, &[], false) {
             Err(GitError::LimitExceeded { name: MAX_STORED_SIZE_NAME, .. }) => return Ok(false),
+            Err(GitError::Io(error)) if error.kind() == io::ErrorKind::ResourceBusy => return Ok(false),
             result => result?,
         };
         self.stored_pack = stored_pack;

@@ -1,8 +1,9 @@
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use refquorum_git::delta::DeltaEncoder;
 use refquorum_git::object::Signature;
-use refquorum_git::{CommitRequest, PackWriter, build_commit, hash_object};
+use refquorum_git::{CommitRequest, Limits, PackWriter, build_commit, hash_object, index_pack};
 use refquorum_types::{ObjectFormat, RepositoryName};
 
 use super::*;
@@ -32,6 +33,27 @@ async fn proposes_a_small_pack_only_once_a_majority_has_the_target_of_its_tag() 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn proposes_a_small_pack_only_once_a_majority_has_the_new_values_outside_it() {
     check_copies_precede_proposal(Some(ObjectKind::Blob)).await;
+}
+
+/// The receivers of an attachment hash its duplicates within the timeout of the transaction.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn attaches_no_small_pack_whose_duplicates_are_large() {
+    let nodes = TestNode::start_cluster().await;
+    let repository = TestNode::create_repository(&nodes).await.remove(0);
+    let (base, mut writer) = (vec![0; 1 << 20], PackWriter::new(ObjectFormat::Sha1));
+    let base_oid = hash_object(ObjectFormat::Sha1, ObjectKind::Blob, &base).unwrap();
+    writer.add_object(ObjectKind::Blob, &base);
+    for copy_count in 5..10 {
+        let mut delta = DeltaEncoder::new(base.len(), base.len() * copy_count);
+        (0..copy_count).for_each(|_| delta.copy_range(0, base.len()));
+        writer.add_ref_delta(&base_oid, &delta.into_bytes());
+    }
+    let data = bytes::Bytes::from(writer.finish_pack().unwrap());
+    let build_pack =
+        || index_pack(PackData::Memory(data.clone()), &repository.get_reader(), &Limits::default()).unwrap();
+    assert!(repository.build_attachment(&build_pack()).unwrap().is_some());
+    let _pin = repository.handle.objects.insert_pack(build_pack()).unwrap();
+    assert!(repository.build_attachment(&build_pack()).unwrap().is_none());
 }
 
 /// Points a ref to a commit that only the coordinator stores, to a new commit that links to that commit or its
