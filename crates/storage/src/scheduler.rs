@@ -230,6 +230,10 @@ impl BlockingLock {
         poll_for_guard(|| self.0.try_read()).unwrap_or_else(|| self.0.read())
     }
 
+    pub fn try_lock(&self) -> Option<RwLockWriteGuard<'_, ()>> {
+        self.0.try_write()
+    }
+
     pub fn try_lock_shared(&self) -> Option<RwLockReadGuard<'_, ()>> {
         self.0.try_read()
     }

@@ -534,7 +534,7 @@ fn frees_an_upload_of_objects_that_are_already_packed() {
         (storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes, fixture.get_size("data"))
     };
     let insert_and_pack = || {
-        store.insert_pack(builder.build_pack()).unwrap();
+        store.insert_duplicates(builder.build_pack()).unwrap();
         store.pack_objects(None).unwrap();
         measure_bytes()
     };
@@ -743,6 +743,33 @@ fn postpones_a_due_packing_while_its_repository_is_collected() {
     });
     assert_eq!(storage.list_due_packings(), [REPOSITORY]);
     store.try_run_due_packing(main.to_default_branch()).unwrap();
+    assert_eq!(check_segments(&store).last(), main.commit.as_ref());
+}
+
+#[test]
+fn postpones_a_due_packing_if_a_collection_begins_between_its_steps() {
+    let fixture = Fixture::with_small_packs();
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let main = Revision::default().push_commits(&store, 10, &mut StdRng::seed_from_u64(1));
+    index_all_records(&storage);
+    wait_until("packing is due", || storage.list_due_packings() == [REPOSITORY]);
+    std::thread::scope(|scope| {
+        let packing = scope.spawn(|| store.try_run_due_packing(main.to_default_branch()));
+        // The packing has begun, and has a step for each segment.
+        while !packing.is_finished() && store.get_packed_branch().unwrap().is_none() {
+            std::thread::yield_now();
+        }
+        let get_roots = || {
+            wait_until("try_run_due_packing returns during the collection", || packing.is_finished());
+            Ok(vec![main.get_oid()])
+        };
+        storage.collect_garbage(&REPOSITORY, get_roots).unwrap();
+        packing.join().unwrap().unwrap();
+    });
+    if storage.list_due_packings() == [REPOSITORY] {
+        store.try_run_due_packing(main.to_default_branch()).unwrap();
+    }
     assert_eq!(check_segments(&store).last(), main.commit.as_ref());
 }
 

@@ -91,7 +91,7 @@ impl ObjectStore {
         let get_file = |damage| if let Damage::PackIndex(file) = damage { Some(file) } else { None };
         // A scan looks up bases in older packs, so it can reveal the next damaged file.
         while let files @ [_, ..] = &Vec::from_iter(self.list_damage().into_iter().filter_map(get_file))[..] {
-            let _guard = self.maintenance_lock.lock();
+            let _guard = source.lock_maintenance()?;
             let mut update = ManifestUpdate::begin_update(source, SpaceUse::Maintenance)?;
             update.manifest.locators.retain(|locator| !files.contains(&locator.file.number));
             let pack_index = update.manifest.packs.iter().position(|pack| files.contains(&pack.index.number));

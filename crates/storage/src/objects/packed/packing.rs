@@ -64,14 +64,31 @@ impl ObjectStore {
         Ok(self.load_packs()?.manifest.branch.clone())
     }
 
-    /// Like [`Self::run_due_packing`]. If another task holds `maintenance_lock`, it returns at once and the packing stays
-    /// due, so that the caller can pack other repositories.
+    /// Like [`Self::run_due_packing`]. If another task holds `maintenance_lock` before any step, it returns and the packing
+    /// stays due, so that the caller can pack other repositories.
     pub fn try_run_due_packing(&self, default_branch: Option<(RefName, ObjectId)>) -> io::Result<()> {
-        if self.maintenance_lock.is_locked() { Ok(()) } else { self.run_due_packing(default_branch) }
+        if self.maintenance_lock.is_locked() {
+            return Ok(());
+        }
+        match self.pack_due_objects(default_branch, false) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                self.engine.packing_queue.request_complete_packing(&self.repository);
+                Ok(())
+            }
+            result => result,
+        }
     }
 
     /// Packs what is due, in the background. `default_branch` has the name and the current value. Blocks.
     pub fn run_due_packing(&self, default_branch: Option<(RefName, ObjectId)>) -> io::Result<()> {
+        self.pack_due_objects(default_branch, true)
+    }
+
+    fn pack_due_objects(
+        &self,
+        default_branch: Option<(RefName, ObjectId)>,
+        waits_for_lock: bool,
+    ) -> io::Result<()> {
         let (options, young_size) = (&self.engine.options.packing, self.get_young_size()?);
         // The objects of an import would go into branch packs, because no ref reaches them yet.
         let min_pin_length = MIN_LARGE_PIN_LENGTH.max(young_size.object_count as usize / 2);
@@ -82,13 +99,18 @@ impl ObjectStore {
         }
         let urgency =
             if young_size.reaches_limit(options.max_size) { Urgency::Requested } else { Urgency::Background };
-        self.run_packing(default_branch, self.engine.packing_queue.begin_packing(&self.repository), urgency)
+        self.run_packing(
+            default_branch,
+            self.engine.packing_queue.begin_packing(&self.repository),
+            urgency,
+            waits_for_lock,
+        )
     }
 
     /// Packs all objects now and without pauses, except for a remainder below the minimum size. Blocks.
     pub fn pack_objects(&self, default_branch: Option<(RefName, ObjectId)>) -> io::Result<()> {
         self.engine.block_until_all_indexed()?;
-        self.run_packing(default_branch, true, Urgency::Immediate)
+        self.run_packing(default_branch, true, Urgency::Immediate, true)
     }
 
     fn get_young_size(&self) -> io::Result<PackSize> {
@@ -105,8 +127,11 @@ impl ObjectStore {
         default_branch: Option<(RefName, ObjectId)>,
         is_complete: bool,
         urgency: Urgency,
+        waits_for_lock: bool,
     ) -> io::Result<()> {
-        let (source, options) = (&MaintenanceSource::new(self, urgency), &self.engine.options.packing);
+        let mut source = MaintenanceSource::new(self, urgency);
+        source.waits_for_lock = waits_for_lock;
+        let (source, options) = (&source, &self.engine.options.packing);
         let is_young_tier_due = || {
             let size = self.get_young_size()?;
             io::Result::Ok(
@@ -143,7 +168,7 @@ impl ObjectStore {
         let mut deletion_guard = None;
         loop {
             // A collection or a removal can run between two segments.
-            let _guard = self.maintenance_lock.lock();
+            let _guard = source.lock_maintenance()?;
             if source.find_entry(&tip)?.is_none_or(|entry| entry.header.kind != ObjectKind::Commit) {
                 break;
             }
@@ -221,7 +246,7 @@ impl ObjectStore {
 
     /// Moves the objects that the young tier has at one moment, which are closed under links, into branch packs.
     fn pack_young_tier(&self, source: &MaintenanceSource<'_>) -> io::Result<()> {
-        let _guard = self.maintenance_lock.lock();
+        let _guard = source.lock_maintenance()?;
         let bulk_insert_guard = self.bulk_insert_lock.lock();
         self.overlay.write().inserted_oids = Some(Vec::new());
         drop(bulk_insert_guard);
@@ -382,7 +407,7 @@ impl ObjectStore {
 
     /// Runs one merge, and returns false if none is due.
     fn merge_packs(&self, source: &MaintenanceSource<'_>) -> io::Result<bool> {
-        let _guard = self.maintenance_lock.lock();
+        let _guard = source.lock_maintenance()?;
         let packs = self.load_packs()?;
         let Some(Range { start, end }) = packs.manifest.select_merge(self.engine.options.packing.max_size)
         else {

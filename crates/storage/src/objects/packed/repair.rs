@@ -43,7 +43,7 @@ impl ObjectStore {
     pub(super) fn repair_packs(&self, source: &MaintenanceSource<'_>) -> io::Result<bool> {
         self.repair_indexes(source)?;
         for file in self.list_damaged_packs()? {
-            let _guard = self.maintenance_lock.lock();
+            let _guard = source.lock_maintenance()?;
             let mut update = ManifestUpdate::begin_update(source, SpaceUse::Maintenance)?;
             let Some(pack_index) = update.packs.find_pack_index(file) else { continue };
             // The repository is not packed until the repair, so that does not wait for the watermark.

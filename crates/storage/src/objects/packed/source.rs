@@ -4,7 +4,7 @@ use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLockWriteGuard};
 use quick_cache::sync::Cache;
 use refquorum_git::{CacheKey, EntrySource, ObjectCache, ObjectReader, StoredEntry};
 use refquorum_types::{ObjectFormat, ObjectId};
@@ -27,6 +27,8 @@ pub(super) struct MaintenanceSource<'a> {
     step_count: AtomicUsize,
     /// In a collection, the packed objects that requests have pinned and that it has yet to trace.
     pub(super) packed_roots: Option<Mutex<OidSet>>,
+    /// If false, [`Self::lock_maintenance`] fails with [`io::ErrorKind::WouldBlock`] instead of waiting.
+    pub(super) waits_for_lock: bool,
 }
 
 impl<'a> MaintenanceSource<'a> {
@@ -38,6 +40,14 @@ impl<'a> MaintenanceSource<'a> {
             recent_entries: Cache::new(MAX_RECENT_ENTRY_COUNT),
             step_count: AtomicUsize::new(0),
             packed_roots: None,
+            waits_for_lock: true,
+        }
+    }
+
+    pub(super) fn lock_maintenance(&self) -> io::Result<RwLockWriteGuard<'a, ()>> {
+        match self.waits_for_lock {
+            true => Ok(self.store.maintenance_lock.lock()),
+            false => self.store.maintenance_lock.try_lock().ok_or_else(|| io::ErrorKind::WouldBlock.into()),
         }
     }
 
