@@ -70,10 +70,20 @@ fn classify_replicas(first: &[Replica], current: &[Replica]) -> Outcome {
     }
 }
 
+/// Omits the values that only the ref history has.
 pub(crate) fn describe_unclonable_refs(
     client: &Client,
     name: &RepositoryName,
     audits: bool,
+) -> Result<Vec<String>> {
+    describe_findings(client, name, audits, false)
+}
+
+fn describe_findings(
+    client: &Client,
+    name: &RepositoryName,
+    audits: bool,
+    includes_history: bool,
 ) -> Result<Vec<String>> {
     #[derive(Deserialize)]
     struct RefList {
@@ -83,6 +93,9 @@ pub(crate) fn describe_unclonable_refs(
     struct UnclonableRef {
         name: String,
         reason: String,
+        /// Nodes of releases up to 0.7.0 send none.
+        #[serde(default)]
+        is_former_value: bool,
     }
     let path = format!("repos/{name}/unclonable-refs?audit={audits}");
     let list: RefList = match audits {
@@ -90,7 +103,8 @@ pub(crate) fn describe_unclonable_refs(
         // A node audits a repository that it has not audited before.
         false => client.get_slow_json(&path, REQUEST_TIMEOUT)?,
     };
-    Ok(list.refs.iter().map(|UnclonableRef { name, reason }| format!("{name}: {reason}")).collect())
+    let findings = list.refs.iter().filter(|finding| includes_history || !finding.is_former_value);
+    Ok(findings.map(|UnclonableRef { name, reason, .. }| format!("{name}: {reason}")).collect())
 }
 
 fn verify_repository(client: &Client, name: &RepositoryName, arguments: &VerifyArguments) -> Result<Outcome> {
@@ -98,7 +112,7 @@ fn verify_repository(client: &Client, name: &RepositoryName, arguments: &VerifyA
     if outcome.is_failure {
         return Ok(outcome);
     }
-    let findings = describe_unclonable_refs(client, name, arguments.objects)?;
+    let findings = describe_findings(client, name, arguments.objects, true)?;
     let warnings =
         client.find_description(name)?.map(|description| description.list_warnings()).unwrap_or_default();
     Ok(if findings.is_empty() {

@@ -10,6 +10,7 @@ use crate::encoding::decode_value;
 use crate::environment::BlockingPool;
 use crate::job::{Job, JobResult, JobSpec, NextStep};
 use crate::repository::audit::{FINDINGS_KEY_PREFIX, UnclonableRef, list_absent_oids};
+use crate::tables::history::entries::build_key;
 use crate::tables::registers::records::read_stored_value;
 use crate::{Error, Repositories, Result};
 
@@ -44,6 +45,10 @@ impl Repositories {
         for (key, value) in storage.scan_metadata(FINDINGS_KEY_PREFIX)? {
             let repository = decode_value(&key[FINDINGS_KEY_PREFIX.len()..])?;
             let has_changed = |finding: &UnclonableRef| {
+                if let Some(version) = finding.history_version {
+                    let entry = storage.get_state(&repository, &build_key(&finding.name, version));
+                    return entry.is_ok_and(|entry| entry.is_none());
+                }
                 let value = read_stored_value(storage, &repository, &finding.name);
                 value.is_ok_and(|value| value.and_then(|value| value.get_oid()) != Some(finding.oid))
             };

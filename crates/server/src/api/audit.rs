@@ -20,6 +20,8 @@ struct UnclonableRef {
     oid: String,
     /// The defect of the name, or of an object that the ref reaches.
     reason: String,
+    /// Whether only the ref history has `oid`, which lacks an object. That affects no clone.
+    is_former_value: bool,
 }
 
 /// List the refs whose names or objects a push could no longer create. Needs an admin token.
@@ -37,11 +39,13 @@ pub(crate) async fn list_unclonable_refs(call: &Call<'_>, name: &str) -> Result<
         },
         false => repository.list_unclonable_refs().await?,
     };
-    let convert_finding = |refquorum_cluster::UnclonableRef { name, oid, reason, .. }| UnclonableRef {
-        name: name.to_string(),
-        oid: oid.to_string(),
-        reason,
-    };
+    let convert_finding =
+        |refquorum_cluster::UnclonableRef { name, oid, reason, history_version, .. }| UnclonableRef {
+            name: name.to_string(),
+            oid: oid.to_string(),
+            reason,
+            is_former_value: history_version.is_some(),
+        };
     let refs = findings.into_iter().map(convert_finding).collect();
     Ok(build_json_response(StatusCode::OK, &UnclonableRefList { refs }))
 }

@@ -170,6 +170,9 @@ impl Update<'_> {
         if !other_oids.is_empty() {
             let mut stored_oids = other_oids.clone();
             stored_oids.retain(|oid| objects.attached_oids.binary_search(oid).is_err());
+            if !stored_oids.is_empty() && repository.has_only_incomplete_history().ok()? {
+                return None;
+            }
             objects.prerequisites.extend(&stored_oids);
             objects.pins.push(repository.pin_objects(stored_oids).await.ok().filter(Pin::is_complete)?);
             let other_targets = self.peel_targets(pack.clone(), other_oids).await.ok()?;

@@ -1,7 +1,7 @@
 //! The validation of an update's pack and new values. It only reads and pins the objects of this replica.
 
 use bytes::Bytes;
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use refquorum_git::{
     CheckLevel, CheckedPack, Error as GitError, IncompletePack, IndexedPack, Limits, ObjectKind, PackData,
     Reservation, try_index_pack,
@@ -128,6 +128,13 @@ impl Update<'_> {
                 .run_blocking(move || repository.resolve_targets(&oids, level))
                 .await?
         };
+        // An update without objects may return a ref to a former value.
+        let mut absent_oids = HashMap::default();
+        if self.stored_pack.checked_size_limit.is_none() && self.repository.has_only_incomplete_history()? {
+            let mut stored_oids = self.list_oids(|command| &command.new);
+            stored_oids.retain(|oid| !missing_oids.contains(oid));
+            absent_oids = Box::pin(self.repository.find_absent_objects(stored_oids)).await?;
+        }
         let mut failures = Vec::new();
         let creations = self
             .commands
@@ -137,6 +144,9 @@ impl Update<'_> {
         for ((index, oid, command), target) in creations.zip(targets) {
             match target.filter(|_| !missing_oids.contains(&oid)) {
                 None => failures.push((index, RefError::MissingObject { oid })),
+                Some(_) if absent_oids.contains_key(&oid) => {
+                    failures.push((index, RefError::MissingObject { oid: absent_oids[&oid] }));
+                }
                 Some((kind, _)) if !allows_kind(&command.name, kind) => {
                     failures.push((index, RefError::NotCommit { oid, kind }));
                 }
