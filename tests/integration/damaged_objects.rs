@@ -96,8 +96,7 @@ pub fn recover_groups(cluster: &TestCluster, request: &Value) -> Value {
     report
 }
 
-/// Damages `contents` on east-1, erases the other nodes, and recovers the group without the repository.
-pub fn leave_only_damaged_source(cluster: &TestCluster, contents: &[&[u8]]) {
+fn damage_source_and_erase_others(cluster: &TestCluster, contents: &[&[u8]]) {
     stop_and_damage_node(cluster, contents);
     cluster.erase_nodes(&NODES[1..]);
     NODES.iter().for_each(|node_name| cluster.start_node(node_name).unwrap());
@@ -107,14 +106,35 @@ pub fn leave_only_damaged_source(cluster: &TestCluster, contents: &[&[u8]]) {
             cluster.read_node_status(EAST_1, node_name)["map_version"].as_u64() > Some(0)
         });
     }
+}
 
+/// Damages `contents` on east-1, erases the other nodes, and recovers the group without the repository.
+pub fn leave_only_damaged_source(cluster: &TestCluster, contents: &[&[u8]]) {
+    damage_source_and_erase_others(cluster, contents);
     // Only the copies of the first recovery reveal the damage.
-    recover_groups(cluster, &json!({"accept_data_loss": true}));
+    recover_groups(cluster, &json!({"accept_data_loss": true, "skip_verification": true}));
     wait_until("the other nodes have skipped the repository", || {
         NODES[1..]
             .iter()
             .all(|node_name| cluster.read_node_status(EAST_1, node_name)["missing_repository_count"] == 1)
     });
+}
+
+#[test]
+fn first_recovery_finds_the_damage_that_no_source_has_read() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let (remote, contents) = (cluster.create_remote(), [(); 2].map(|()| generate_random_bytes(2000)));
+    let first_oid = push_content(&remote, MAIN, None, &contents[0]);
+    let second_oid = push_content(&remote, MAIN, Some(&first_oid), &contents[1]);
+    remote.wait_until_converged(EAST_1);
+    damage_source_and_erase_others(&cluster, &[&contents[1]]);
+    for accepts_data_loss in [false, true] {
+        let report = recover_groups(&cluster, &json!({"accept_data_loss": accepts_data_loss}));
+        assert_eq!(report["unreadable_refs"][0]["oid"], second_oid, "report={report}");
+    }
+    cluster.wait_until_settled(EAST_1);
+    remote.wait_until_converged(EAST_1);
+    remote.assert_refs(&[(MAIN, &first_oid)]);
 }
 
 #[test]

@@ -50,6 +50,9 @@ pub struct RecoveryArguments {
     /// Let --related-refs revert keep the refs that it cannot revert, which can leave a part of an atomic push
     #[arg(long, requires = "related_refs")]
     keep_unrevertible_refs: bool,
+    /// Do not read all objects of the sources first. A repository with undetected damage then needs a second recovery
+    #[arg(long)]
+    skip_verification: bool,
 }
 
 #[derive(Deserialize)]
@@ -112,7 +115,10 @@ pub(crate) fn recover_groups(client: &Client, output: Output, arguments: &Recove
     if arguments.keep_unrevertible_refs {
         request["keep_unrevertible_refs"] = true.into();
     }
-    // The sources verify every object of a damaged repository.
+    if arguments.skip_verification {
+        request["skip_verification"] = true.into();
+    }
+    // The sources verify their objects.
     let response: Value = client.call_api_with_timeout(Method::POST, "cluster/recover", &request, None)?;
     let RecoveryReport { map_version, groups, unreadable_refs, related_refs } =
         RecoveryReport::deserialize(&response)?;

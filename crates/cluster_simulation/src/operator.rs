@@ -136,6 +136,7 @@ impl Simulation {
                         Credential::for_node(),
                         &lost_nodes,
                         accepts_data_loss,
+                        false,
                         RelatedRefsChoice {
                             action: Some(RelatedRefsAction::Revert),
                             keeps_unrevertible_refs: true,

@@ -186,6 +186,14 @@ impl RecoveryPlan {
         self.sources.values().flat_map(BTreeMap::keys).copied().collect()
     }
 
+    pub fn list_groups_of_source(&self, node: NodeId) -> Vec<GroupId> {
+        self.sources
+            .iter()
+            .filter(|(_, sources)| sources.contains_key(&node))
+            .map(|(group, _)| *group)
+            .collect()
+    }
+
     /// Returns the sources of the group of `repository`, or none if that repository has three intact replicas.
     pub fn list_blocked_sources(&self, repository: &RepositoryId) -> BTreeSet<NodeId> {
         let (ClusterInventory { map, inventories, .. }, group) = (&self.cluster, repository.group);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use refquorum_membership::{ClusterInventory, Inventory, RecoveredGroup, RecoveryPlan};
 use refquorum_placement::ClusterMap;
-use refquorum_types::NodeId;
+use refquorum_types::{ClusterVersion, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::unreadable_refs::{DamageReport, RelatedRef, UnreadableRef};
@@ -101,14 +101,25 @@ impl MembershipDriver {
 
     /// Describes the groups with fewer than three intact replicas, and restarts them if `accepts_data_loss`.
     /// `lost_node_names` are unreachable nodes whose data is discarded. This needs no majority of voters.
+    /// With `skips_verification`, the sources verify only the repositories in which one of them knows of damage.
     pub async fn recover_groups(
         self: &Arc<Self>,
         credential: Credential,
         lost_node_names: &[String],
         accepts_data_loss: bool,
+        skips_verification: bool,
         choice: RelatedRefsChoice,
     ) -> Result<RecoveryReport> {
         let (context, mut generation) = (&self.context, self.context.environment.generate_random());
+        if !skips_verification && context.has_version(ClusterVersion::V8) {
+            // A source may restart during the verification, so the recovery itself has a later plan.
+            let (_, plan) = self.plan_recovery(lost_node_names, None).await?;
+            self.verify_recovery_sources(&plan).await.map_err(|error| {
+                Error::NoQuorum(format!(
+                    "cannot verify the objects of a source, which --skip-verification omits: {error}"
+                ))
+            })?;
+        }
         let (mut map, mut plan) =
             self.plan_recovery(lost_node_names, accepts_data_loss.then_some(generation)).await?;
         let damage = (self.check_recovery_sources(&plan, accepts_data_loss, choice).await)

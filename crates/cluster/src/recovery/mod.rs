@@ -20,6 +20,7 @@ pub(crate) fn add_routes(driver: &Arc<MembershipDriver>, router: &mut Router) {
     router.add_rpc::<unreadable_refs::CheckRefs>(driver);
     router.add_rpc::<unreadable_refs::FindReadableRoots>(driver);
     router.add_rpc::<unreadable_refs::ListDamagedRepositories>(driver);
+    router.add_rpc::<unreadable_refs::VerifyGroup>(driver);
 }
 
 pub(crate) fn start_jobs(driver: &Arc<MembershipDriver>) {

@@ -5,11 +5,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use refquorum_git::ObjectReader;
 use refquorum_membership::RecoveryPlan;
 use refquorum_replication::{Register, TransactionId, Value};
 use refquorum_storage::Storage;
-use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId};
+use refquorum_types::{GroupId, NodeId, ObjectId, RefName, RepositoryId, RepositoryKey};
 use serde::{Deserialize, Serialize};
 
 use super::command::RelatedRefsChoice;
@@ -24,6 +25,8 @@ use crate::tables::history::entries::{build_key, decode_entry};
 use crate::tables::history::fallback_values::visit_fallback_values;
 use crate::tables::keys::HISTORY_PREFIX;
 use crate::tables::registers::catalog::find_stored_name;
+
+const REPOSITORY_PAGE_SIZE: usize = 256;
 
 /// A value that the source `node` holds, and that no source can read.
 #[derive(Debug, Serialize, Deserialize)]
@@ -69,6 +72,33 @@ impl Rpc for ListDamagedRepositories {
         let mut repositories = BTreeSet::from_iter(driver.context.storage.list_damaged_repositories());
         repositories.extend(driver.context.incomplete_replicas.list_replicas());
         Ok(repositories.into_iter().collect())
+    }
+}
+
+/// Verifies all objects that the receiver has in a group, so that [`ListDamagedRepositories`] includes the damage that no
+/// read has found. Needs cluster version 8.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct VerifyGroup(GroupId);
+
+impl Rpc for VerifyGroup {
+    const PATH: &'static str = "/verify-group";
+    const TIMEOUT: Duration = Duration::from_hours(24);
+    type Service = MembershipDriver;
+    type Response = ();
+
+    async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<()> {
+        let (context, mut start_after) = (&driver.context, None);
+        loop {
+            let mut page =
+                context.storage.list_repositories(self.0, start_after.as_ref(), REPOSITORY_PAGE_SIZE)?;
+            for repository in page.iter().filter(|id| matches!(id.key, RepositoryKey::Git { .. })) {
+                let (storage, handle) =
+                    (context.storage.clone(), driver.replicas.open_replica(repository).await?);
+                context.run_blocking(move || Findings::verify_replica(&storage, &handle).map(drop)).await?;
+            }
+            let Some(last_repository) = page.pop() else { return Ok(()) };
+            start_after = Some(last_repository);
+        }
     }
 }
 
@@ -240,6 +270,17 @@ impl Findings {
 }
 
 impl MembershipDriver {
+    /// Makes each source record the damaged objects of its groups in `plan`.
+    pub(crate) async fn verify_recovery_sources(self: &Arc<Self>, plan: &RecoveryPlan) -> RpcResult<()> {
+        let verify_source = async |node| {
+            for group in plan.list_groups_of_source(node) {
+                self.call_node(node, VerifyGroup(group)).await?;
+            }
+            RpcResult::Ok(())
+        };
+        try_join_all(plan.list_source_nodes().into_iter().map(verify_source)).await.map(drop)
+    }
+
     /// Lists the unreadable refs of the repositories that have no majority and a known damaged object. With
     /// `should_revert`, the sources then forget those values, unless `choice` does not cover their related refs. Returns
     /// `None` if there is no such repository.

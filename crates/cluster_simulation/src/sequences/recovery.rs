@@ -18,7 +18,7 @@ impl Simulation {
             let lost_names: Vec<_> = lost_names.iter().map(ToString::to_string).collect();
             cluster
                 .membership
-                .recover_groups(Credential::for_node(), &lost_names, true, Default::default())
+                .recover_groups(Credential::for_node(), &lost_names, true, false, Default::default())
                 .await
         });
         assert!(recovery.await.unwrap().map_version.is_some());

@@ -51,6 +51,9 @@ struct RecoveryRequest {
     /// Lets `revert` keep the `related_refs` without `is_revertible`, which can leave a part of an atomic push.
     #[serde(default)]
     keep_unrevertible_refs: bool,
+    /// Verifies only the repositories with known damage. Any other damage then needs a second recovery.
+    #[serde(default)]
+    skip_verification: bool,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -220,6 +223,7 @@ pub(crate) async fn recover_groups(call: &Call<'_>) -> Result<Response> {
                 call.credential,
                 &request.lost_nodes,
                 request.accept_data_loss,
+                request.skip_verification,
                 refquorum_cluster::RelatedRefsChoice {
                     action: request.related_refs,
                     keeps_unrevertible_refs: request.keep_unrevertible_refs,
