@@ -349,6 +349,46 @@ fn fast_forward_undoes_no_reset_deletion_or_erasure() {
 }
 
 #[test]
+fn fast_forward_undoes_no_push_that_has_left_the_history() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1", "--set=retention=2s"]);
+    let local = GitRepository::create_empty();
+    local.commit_file("file", "1");
+    local.commit_file("file", "2");
+    local.run_git(&["branch", "topic"]);
+    let create_command = |name| create_import(&cluster, &format!("{name} --fast-forward"), local.get_path());
+    expect_success(&mut create_command("expired/mirror"));
+    let pushes = [("expired/reset", "+main~:refs/heads/main"), ("expired/deleted", ":refs/heads/topic")];
+    for (name, refspec) in pushes {
+        expect_success(&mut create_command(name));
+        local.run_git(&["push", &cluster.open_remote(name).get_url(EAST_1), refspec]);
+    }
+    local.commit_file("file", "3");
+    for (name, _) in pushes {
+        wait_until("the ref history is empty", || {
+            cluster.run_admin(&format!("repo gc {name}"));
+            ["main", "topic"].iter().all(|branch| {
+                cluster.run_admin(&format!("repo history {name} refs/heads/{branch}")).is_empty()
+            })
+        });
+        let remote = cluster.open_remote(name);
+        let expected = remote.list_refs(WEST_1);
+        assert_contains(&expect_failure(&mut create_command(name)), "may have changed since the last import");
+        assert_eq!(remote.list_refs(WEST_1), expected);
+
+        // An import that finds equal refs records them, after which the next one succeeds.
+        local.run_git(&["push", &remote.get_url(EAST_1), "main", "topic"]);
+        let read_version = || remote.send_get(WEST_1, "").expect_json(200)["settings_version"].clone();
+        let settings_version = read_version();
+        expect_success(&mut create_command(name));
+        local.commit_file("file", name);
+        expect_success(&mut create_command(name));
+        assert_eq!(read_version(), settings_version);
+    }
+    expect_success(&mut create_command("expired/mirror"));
+    assert_eq!(cluster.open_remote("expired/mirror").list_refs(WEST_1), local.list_refs());
+}
+
+#[test]
 fn fast_forward_that_exceeds_one_push_changes_all_refs_or_none() {
     let limits = ["max_pack_size=1MiB", "max_object_size=700KiB", "max_refs_per_push=10"];
     let arguments = limits.map(|limit| format!("--set=limits.{limit}"));

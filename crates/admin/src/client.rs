@@ -73,6 +73,15 @@ pub(crate) struct RepositoryDescription {
     /// Nodes of releases up to 0.6.0 send none.
     #[serde(flatten)]
     pub write_rules: Option<WriteRules>,
+    /// Absent below cluster version 8.
+    pub import_checkpoint: Option<ImportCheckpoint>,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct ImportCheckpoint {
+    /// `None` if no import has recorded one.
+    pub refs_checksum: Option<String>,
+    pub is_within_retention: bool,
 }
 
 impl RepositoryDescription {

@@ -78,6 +78,6 @@ pub use repository::{
     RenamedPage, ReplicaDescription, ReplicaState, Repositories, Repository, RepositoryPage,
     RepositorySettings, Serial, Writer,
 };
-pub use tables::registers::catalog::MutableSettings;
+pub use tables::registers::catalog::{ImportCheckpoint, MutableSettings};
 pub use tables::registers::protected_refs::ProtectedRefs;
 pub use tables::registers::receipts::{Receipt, RequestDigest};

@@ -6,6 +6,7 @@ use std::path::Path;
 use anyhow::{Result, bail, ensure};
 use indicatif::ProgressBar;
 
+use super::checkpoint::check_history_coverage;
 use super::git::GitCommand;
 use super::import::Import;
 use super::upload::{has_directory_conflict, is_staging_ref};
@@ -86,7 +87,9 @@ pub(super) fn check_no_reverted_push(
             .map(|chunk| scope.spawn(|| chunk.iter().try_for_each(check_update)))
             .collect();
         readers.into_iter().try_for_each(|reader| reader.join().expect("a reader panicked"))
-    })
+    })?;
+    // An entry may have expired during the reads, so this needs a later description.
+    check_history_coverage(&import.client.get_json(&format!("repos/{}", import.name))?, remote_refs)
 }
 
 /// Returns a commit that the update from `old_oid` to `new_oid` adds, and that `lost_oids` reach. One of those that

@@ -1,6 +1,7 @@
 //! Imports repositories. A second run compares the refs and sends what is missing.
 
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
@@ -8,6 +9,7 @@ use refquorum_config::read_text;
 use refquorum_types::RepositoryName;
 use serde_json::json;
 
+use super::checkpoint::Checkpoint;
 use super::fast_forward::{check_no_reverted_push, merge_refs};
 use super::fsck::describe_fsck_findings;
 use super::git::{GitCommand, Head, RefListing, UNKNOWN_BRANCH, list_source, list_source_refs};
@@ -101,12 +103,14 @@ impl Import<'_> {
         let (source_listing, head) = list_source(source, self.bar)?;
         self.check_ref_names(&source_listing)?;
         let default_branch = select_default_branch(source, &head, &source_listing.refs);
+        let listed_at = Instant::now();
         // Equal oids have the same object format.
         if let Some(branch) = default_branch.as_ref().filter(|_| !source_listing.refs.is_empty())
             && self.is_imported(&source_listing.refs, |settings| settings.default_branch == *branch)?
         {
             let mut omissions = describe_ref_omissions(&source_listing, &head, branch);
             omissions.extend(loose_refs.check_listing(&source_listing)?);
+            self.renew_checkpoint(&Checkpoint::new(&source_listing.refs, listed_at))?;
             return Ok(build_outcome(false, &source_listing.refs).with_omissions(omissions));
         }
         let directory = self.destination.transfer.create_clone_directory()?;
@@ -136,6 +140,18 @@ impl Import<'_> {
             .import_objects(ObjectSource::Clone(clone), &settings, &listing.refs)?
             .with_omissions(omissions)
             .with_warnings(warnings))
+    }
+
+    /// Records `checkpoint` for a repository that needs no change. A fast-forward also renews an equal one, so that the
+    /// next run is within `retention` of it.
+    fn renew_checkpoint(&self, checkpoint: &Checkpoint) -> Result<()> {
+        let description = self.client.get_json(&format!("repos/{}", self.name))?;
+        if let Some(field) = checkpoint.build_field(&description)
+            && (self.kind == TransferKind::FastForward || !checkpoint.is_recorded(&description))
+        {
+            self.client.update_settings(self.name, &json!({"import_checkpoint": field}))?;
+        }
+        Ok(())
     }
 
     /// Returns whether the repository is complete, and has `refs`, the recorded settings and the expected settings.
@@ -186,7 +202,7 @@ impl Import<'_> {
         let is_created = self.prepare_destination(&marker)?;
         let (mut has_changed, mut kept_names) = (is_created, Vec::new());
         let mut upload_refs = |url: &str| {
-            let remote_refs = client.list_refs(name)?;
+            let (listed_at, remote_refs) = (Instant::now(), client.list_refs(name)?);
             let target_refs = &self.select_target_refs(source, &remote_refs, refs)?;
             kept_names = target_refs.keys().filter(|name| !refs.contains_key(*name)).cloned().collect();
             let description = marker.read_description()?;
@@ -208,9 +224,10 @@ impl Import<'_> {
             let push = Push { client, url, name, object_format: settings.object_format, source, bar };
             let mut upload = Upload { push, remote_refs, remote_default_branch };
             match is_atomic {
-                true => upload.upload_refs_atomically(target_refs),
-                false => upload.upload_refs(target_refs, default_branch),
+                true => upload.upload_refs_atomically(target_refs)?,
+                false => upload.upload_refs(target_refs, default_branch)?,
             }
+            Ok(Checkpoint::new(target_refs, listed_at))
         };
         let result = match client.run_with_failover(is_push_retryable, &mut upload_refs) {
             // The setting adds checks to each later push, so only a repository that needs it gets it.
@@ -220,7 +237,7 @@ impl Import<'_> {
                 .and_then(|_| client.run_with_failover(is_push_retryable, &mut upload_refs)),
             result => result,
         };
-        result.map_err(|error| match is_created {
+        let checkpoint = result.map_err(|error| match is_created {
             true => error.context("the new repository stays unfinished until the command is repeated or `repo delete` removes it"),
             false => error,
         })?;
@@ -228,7 +245,7 @@ impl Import<'_> {
         if !is_fast_forward && let Some(name) = find_difference(refs, &client.list_refs(name)?) {
             bail!("{name} differs from the source after the push");
         }
-        has_changed |= marker.finish_transfer()?;
+        has_changed |= marker.finish_transfer(&checkpoint)?;
         let warning = (kept_names.first())
             .map(|name| format!("kept {} refs that the source lacks, such as {name}", kept_names.len()));
         Ok(build_outcome(has_changed, refs).with_warnings(Vec::from_iter(warning)))

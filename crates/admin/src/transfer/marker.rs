@@ -5,6 +5,7 @@ use refquorum_types::{RepositoryName, TransferState};
 use serde_json::{Map, Value, json};
 use ureq::http::Method;
 
+use super::checkpoint::Checkpoint;
 use super::recorded_settings::RecordedSettings;
 use super::version_6;
 use crate::client::{Client, RepositoryDescription, RepositorySettings, WriteRules};
@@ -123,8 +124,9 @@ impl<'a> TransferMarker<'a> {
         }
     }
 
-    /// Atomically sets the remaining settings and removes the mark. Returns whether that has changed anything.
-    pub fn finish_transfer(&self) -> Result<bool> {
+    /// Atomically sets the remaining settings, removes the mark and records `checkpoint`. Returns whether that has
+    /// changed a setting.
+    pub fn finish_transfer(&self, checkpoint: &Checkpoint) -> Result<bool> {
         let (description, mut request) = (self.read_description()?, Map::new());
         self.check_no_restore(&description)?;
         let (recorded_limit, recorded_rules, needs_fsck_errors) = match self.recorded_settings {
@@ -165,7 +167,8 @@ impl<'a> TransferMarker<'a> {
             request.insert("transfer_state".into(), Value::Null);
         }
         let has_changes = !request.is_empty();
-        if has_changes {
+        request.extend(checkpoint.build_field(&description).map(|field| ("import_checkpoint".into(), field)));
+        if !request.is_empty() {
             self.client.update_settings(self.name, &request.into())?;
         }
         ensure!(

@@ -3,6 +3,7 @@
 mod bundle;
 mod chain_objects;
 mod checked_json;
+mod checkpoint;
 mod clock;
 pub(crate) mod export;
 mod export_locks;

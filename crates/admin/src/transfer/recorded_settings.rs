@@ -31,6 +31,7 @@ impl RecordedSettings {
             settings_version: _,
             erasure_version: _,
             transfer_state: _,
+            import_checkpoint: _,
         } = *description;
         let origin_id = origin_id.clone().filter(|origin_id| origin_id != id);
         Self { max_stored_size, write_rules: write_rules.clone(), allow_fsck_errors, origin_id }

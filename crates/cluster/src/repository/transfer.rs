@@ -1,21 +1,54 @@
 //! What imports, exports and restores need to know about a repository besides its refs and objects.
 
+use std::time::{Duration, SystemTime};
+
 use refquorum_replication::{Selector, Value};
 use refquorum_types::{ClusterVersion, TransferState};
 
 use super::catalog::forks::erasure::{Serial, find_origin};
 use crate::tables::registers::catalog::FORK_SOURCES_NAME;
 use crate::tables::registers::horizon::{HORIZON_NAME, Horizon};
-use crate::{RefSnapshot, Repositories, Repository, Result};
+use crate::{ImportCheckpoint, RefSnapshot, Repositories, Repository, Result};
 
 impl Repositories {
     /// A node of version 6 would describe a repository with a `transfer_state` as complete.
     pub(super) fn check_transfer_state(&self, transfer_state: Option<TransferState>) -> Result<()> {
         transfer_state.map_or(Ok(()), |_| self.context.require_version(ClusterVersion::V7, "transfer_state"))
     }
+
+    /// Returns the `created_at` of a new catalog entry. A node of version 7 would drop the field.
+    pub(super) fn get_creation_time(&self) -> Option<SystemTime> {
+        self.context.has_version(ClusterVersion::V8).then(|| self.context.estimate_cluster_time())
+    }
+
+    /// Returns the checkpoint of refs that were listed `age` ago.
+    pub async fn build_import_checkpoint(
+        &self,
+        refs_checksum: u128,
+        age: Duration,
+    ) -> Result<ImportCheckpoint> {
+        self.context.require_version(ClusterVersion::V8, "import_checkpoint")?;
+        let time = self.context.require_cluster_time().await?.checked_sub(age);
+        Ok(ImportCheckpoint {
+            refs_checksum,
+            time: time.unwrap_or(SystemTime::UNIX_EPOCH).max(SystemTime::UNIX_EPOCH),
+        })
+    }
 }
 
 impl Repository {
+    /// Returns whether no change since `checkpoint`, or without one since the creation, has expired from the ref history.
+    /// Returns `None` below cluster version 8.
+    pub fn is_checkpoint_within_retention(&self, checkpoint: Option<ImportCheckpoint>) -> Option<bool> {
+        let context = &self.repositories.context;
+        let start_time = checkpoint.map(|checkpoint| checkpoint.time).or(self.entry.created_at);
+        let is_recent = |time| {
+            context.estimate_cluster_time().duration_since(time).unwrap_or_default()
+                < context.config.retention
+        };
+        context.has_version(ClusterVersion::V8).then(|| start_time.is_some_and(is_recent))
+    }
+
     /// Returns the first repository from which this one descends through forks and restores. `snapshot` is from
     /// [`Self::read_root_and_erasure_version`].
     pub fn get_origin(&self, snapshot: &RefSnapshot) -> Serial {

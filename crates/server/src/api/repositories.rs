@@ -81,6 +81,7 @@ impl SettingsDescription {
             allow_fsck_errors,
             protected_refs,
             read_only,
+            import_checkpoint: _,
         } = settings;
         Self {
             summary,
@@ -105,10 +106,36 @@ struct RepositoryDescription {
     settings_version: String,
     /// An opaque value that changes with every erasure.
     erasure_version: String,
+    /// Null below cluster version 8.
+    import_checkpoint: Option<CheckpointDescription>,
     /// The compressed size of the objects in the answering replica, including the unreachable ones.
     stored_bytes: u64,
     /// The sorted names of the nodes that hold the repository.
     replicas: Vec<String>,
+}
+
+/// The state that the last import or restore has left.
+#[derive(Serialize, ToSchema)]
+struct CheckpointDescription {
+    /// Null if none has been recorded.
+    refs_checksum: Option<String>,
+    /// Whether the checkpoint, or without one the creation of the repository, is known to be younger than `retention`.
+    is_within_retention: bool,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct CheckpointRequest {
+    /// 32 lowercase hexadecimal digits, which the cluster does not interpret.
+    refs_checksum: String,
+    /// The time since the listing of those refs.
+    age_milliseconds: u64,
+}
+
+fn parse_refs_checksum(text: &str) -> Result<u128> {
+    (u128::from_str_radix(text, 16).ok())
+        .filter(|checksum| format!("{checksum:032x}") == text)
+        .ok_or_else(|| Error::from_invalid("refs_checksum: expected 32 lowercase hexadecimal digits"))
 }
 
 fn format_repository_id(id: &RepositoryId) -> String {
@@ -186,12 +213,18 @@ pub(crate) async fn describe_repository(repository: &Repository) -> Result<Respo
     let (settings, settings_version) = repository.get_versioned_settings(&snapshot)?;
     let summary =
         build_summary(repository.get_name(), repository.get_default_branch(), repository.get_object_format());
+    let checkpoint = settings.import_checkpoint;
+    let describe_checkpoint = |is_within_retention| CheckpointDescription {
+        refs_checksum: checkpoint.map(|checkpoint| format!("{:032x}", checkpoint.refs_checksum)),
+        is_within_retention,
+    };
     let description = RepositoryDescription {
         id: format_repository_id(repository.get_id()),
         origin_id: format_serial(&repository.get_origin(&snapshot)),
         settings: SettingsDescription::new(summary, settings),
         settings_version,
         erasure_version,
+        import_checkpoint: repository.is_checkpoint_within_retention(checkpoint).map(describe_checkpoint),
         stored_bytes: repository.read_stored_bytes().await?,
         replicas: repository.list_replica_names(),
     };
@@ -227,6 +260,10 @@ struct UpdateRepositoryRequest {
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(nullable = false)]
     read_only: Option<bool>,
+    /// Records the refs that an import or restore leaves. It does not change `settings_version`. Needs cluster version 8.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[schema(nullable = false)]
+    import_checkpoint: Option<CheckpointRequest>,
     /// The request gets 409 `stale_settings` unless this is the repository's `settings_version`.
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(nullable = false)]
@@ -264,7 +301,13 @@ pub(crate) async fn update_repository(call: &Call<'_>, name: &str) -> Result<Res
     if request.read_only == Some(true) {
         call.server.cluster.context.require_version(ClusterVersion::V7, "read_only")?;
     }
+    let mut checkpoint = None;
+    if let Some(CheckpointRequest { refs_checksum, age_milliseconds }) = &request.import_checkpoint {
+        let (checksum, age) = (parse_refs_checksum(refs_checksum)?, Duration::from_millis(*age_milliseconds));
+        checkpoint = Some(call.server.cluster.repositories.build_import_checkpoint(checksum, age).await?);
+    }
     let edit_settings = |settings: &mut MutableSettings| {
+        settings.import_checkpoint = checkpoint.or(settings.import_checkpoint);
         if let Some(patterns) = &patterns {
             settings.protected_refs = ProtectedRefs::new(patterns);
         }

@@ -246,6 +246,7 @@ impl Repositories {
             initial_transfer_state,
             former_names: None,
             is_fork: false,
+            created_at: self.get_creation_time(),
         };
         if let Some(origin) = origin {
             self.record_fork_sources(credential, &entry.repository, origin.repeat(2)).await?;
@@ -386,9 +387,10 @@ impl Repositories {
                 edit_settings(&mut record.settings);
                 self.check_transfer_state(record.settings.transfer_state)?;
                 let result = CatalogResult::from_record(&record);
-                let is_applied = if record.settings != root.value.get_settings(&resolution.entry) {
+                let old_settings = root.value.get_settings(&resolution.entry);
+                let is_applied = if !record.settings.has_same_settings(&old_settings) {
                     self.swap_record(credential, root, record).await?
-                } else if record.receipt.is_some() {
+                } else if record.receipt.is_some() || record.settings != old_settings {
                     // A duplicate must not undo a later change. The version of the settings stays.
                     let new = Root::Recorded { record: Box::new(record), nonce: root.value.get_nonce() };
                     self.swap_root(credential, root, new).await?

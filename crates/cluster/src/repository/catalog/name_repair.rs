@@ -73,6 +73,7 @@ pub(super) fn build_substitute_record(repository: &RepositoryId, name: Repositor
         initial_transfer_state: None,
         former_names: None,
         is_fork: false,
+        created_at: None,
     };
     RootRecord { entry, state: RepositoryState::Live, settings: MutableSettings::default(), receipt: None }
 }

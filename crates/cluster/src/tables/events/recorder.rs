@@ -49,7 +49,10 @@ fn list_root_changes(old: &Root, new: &RootRecord, skips_versions: bool) -> Vec<
         (entry.is_fork && matches!(old, Root::Unchanged { .. }), EventKind::Created),
         (is_live && is_undeleted, EventKind::Undeleted),
         (is_live && is_renamed, EventKind::Renamed),
-        (is_live && (skips_versions || new.settings != old.get_settings(entry)), EventKind::Changed),
+        (
+            is_live && (skips_versions || !new.settings.has_same_settings(&old.get_settings(entry))),
+            EventKind::Changed,
+        ),
         (!is_live && was_live, EventKind::Deleted),
     ];
     changes.into_iter().filter_map(|(has_happened, kind)| has_happened.then_some(kind)).collect()

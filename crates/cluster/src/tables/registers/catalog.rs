@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::LazyLock;
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use refquorum_replication::Value;
@@ -41,6 +42,25 @@ pub struct MutableSettings {
     /// Only an admin token updates refs. Needs cluster version 7.
     #[serde(with = "refquorum_types::added_field")]
     pub read_only: bool,
+    /// It changes neither the version of the settings nor an export, and causes no event. Needs cluster version 8.
+    #[serde(with = "refquorum_types::added_field")]
+    pub import_checkpoint: Option<ImportCheckpoint>,
+}
+
+impl MutableSettings {
+    /// Ignores `import_checkpoint`.
+    pub(crate) fn has_same_settings(&self, other: &Self) -> bool {
+        Self { import_checkpoint: other.import_checkpoint, ..self.clone() } == *other
+    }
+}
+
+/// The refs that the last import or restore has left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportCheckpoint {
+    /// Only the importing client interprets it.
+    pub refs_checksum: u128,
+    /// A cluster time that precedes every change that `refs_checksum` omits.
+    pub time: SystemTime,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,6 +93,9 @@ pub(crate) struct CatalogEntry {
     /// A fork is in the group of its source, and exists only once its root has a record. Needs cluster version 7.
     #[serde(with = "refquorum_types::added_field")]
     pub(crate) is_fork: bool,
+    /// The cluster time of the creation. `None` if that preceded cluster version 8.
+    #[serde(with = "refquorum_types::added_field")]
+    pub(crate) created_at: Option<SystemTime>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

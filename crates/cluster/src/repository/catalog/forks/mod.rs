@@ -132,6 +132,7 @@ impl Repositories {
                 initial_transfer_state: None,
                 former_names: None,
                 is_fork: true,
+                created_at: self.get_creation_time(),
             };
             let write_entry = async {
                 let swap = self.swap_entry(credential, name, free_name.entry_bytes, Some(&entry));
