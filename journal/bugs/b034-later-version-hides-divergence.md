@@ -1,5 +1,6 @@
 # B34: a later version hid a divergence
 
+- **Status:** fixed for sides with one version. Given up for the others, because no fix is possible.
 - **Finder:** an independent tester (a model).
 - **Symptom:** one majority of version 0.1.0 acknowledged A, another B and then C. After the upgrade all nodes answered C, and nothing was reported.
 - **Cause:** replicas compare only current registers of equal version.
@@ -23,6 +24,8 @@
   - One side sets A at version 2, and the other B at version 5, so three replicas record the old value as B's predecessor. They also do so if A was correctly replaced
     by B, two of them lagged, and the third was restored afterwards. Only unsynchronized clocks tell these runs apart.
   - An expired pair leaves no entry.
+- **Conclusion:** an independent review (a model) found that argument sound. No new format restores the missing ids. Ending the upgrades from 0.1.0, or marking all its entries as unverified, would repair no answer, and neither was done.
+  The expected failure is `upgrades/history_joins_divergence_with_different_versions`.
 - **Cost:** one scan of each node's history. A repository with such a pair is refused until an operator resolves it.
 - **Tests:** `divergence::tests::resolution_corrects_the_history_of_the_discarded_side` and
   `divergence::tests::lists_the_changes_of_both_sides_and_joins_none_across_them` in `crates/cluster`, `divergence::finds_a_divergence_that_a_later_version_has_replaced`, and for the receiver's epoch check

@@ -1,5 +1,6 @@
 # B35: a resolution left half of an atomic push
 
+- **Status:** fixed where a register or the history shows the push. Given up otherwise, because no fix is possible.
 - **Finder:** an independent tester (a model).
 - **Cause:** only the diverged names took the kept node's values. Another ref of the discarded transaction had the higher version, so it stayed.
 - **Fix:** the command names the refs whose last transaction it would discard, and needs `--related-refs keep` or `revert` to proceed.
@@ -16,6 +17,8 @@
   mixes the sides, so it records them first; a comparison only at the resolution found nothing. See `divergence::tests::names_the_refs_of_the_discarded_side_that_no_history_attributes_to_a_push`.
 - **Given up:** reverting those refs. A register has only the id of its last transaction, so `{main=A, release=A}` and then `main=D` leave the same registers as `release=A`, `main=A` and `main=D` in three pushes.
   A reversion would delete an acknowledged update in the second run. If 0.1.0 or an earlier upgrade has merged the sides, all replicas have the ref, and it cannot even be named. Nor does any disk then have its previous value.
+- **Conclusion:** an independent review (a model) found that argument sound. Only 0.1.0 could diverge, so a record of each transaction's refs in a new format would cover none of the affected pushes.
+  The expected failure is `upgrades/resolution_cannot_revert_push_without_history`.
 - **Cost:** four more peer requests, and three more fields in the response. A resolution compares the histories of 0.1.0 again. A resolution with related refs needs the new option.
 - **Tests:** `divergence::resolution_reverts_all_refs_of_a_discarded_atomic_push`, `divergence::resolution_changes_no_other_ref_of_a_discarded_push_without_a_choice`, and the simulation's `divergence` script,
   whose `run_divergence_after_vacuum` covers the version that a purge has raised.

@@ -1,5 +1,6 @@
 # B120: Concurrent requests exceed `max_stored_size` and a scope's limit (open)
 
+- **Status:** open, after two failed attempts.
 - **Finder:** an independent tester (a model).
 - **Symptom:** Five pushes through five nodes store four times the limit. A scope passes its limit by up to 14%.
 - **Cause:** Each coordinator checks only its own replica, which lacks the updates in flight and may lag.
@@ -9,5 +10,7 @@
   push ended, so that pushes which fit were refused, and that lost pooled connections refused small pushes.
 - **Why both were undone:** They made valid pushes wait or fail, which is worse than the excess. Neither helped a replica that was down: it lacks the retained objects of the values that it missed, and admits more than the others.
 - **For another attempt:** Sending reservations on the frame connection, and omitting those whose objects the measuring replica has, passed the last two cases in one run each. That version was not reviewed.
+- **Since [B439](b439-reservation-counted-twice.md):** One coordinator rejects only for indexed bytes, and waits for its other reservations. That rule would remove the false rejections of the second attempt, but it has not been extended to the peers.
+- **Rejected, not built:** Taking the largest `stored_bytes` of a majority would cover a replica that has missed a value. A peer may already count the streamed pack, or garbage that the others have collected, so it would reject pushes that fit.
 - **Not tried:** `refs/.lock` for large packs would serialize transfers that outlast its timeout. Rejecting five allowances early, as `max_refs_size` does, would lower the documented limits.
-- **Expected failure:** `limits/concurrent_requests_exceed_limits`.
+- **Expected failure:** `limits/concurrent_requests_exceed_limits` and `limits/returned_replica_exceeds_stored_size`.

@@ -10,6 +10,6 @@
 - **Fix:** the fix of [B210](b210-logged-pack-duplicated-packed-objects.md) is undone. Like the insertion, the admission compares a logged pack only with the young tier.
 - **Limit:** as in every release, a duplicate of a young entry, or one in a file pack, is dropped without a read of the stored copy, and so is a young
   duplicate at its packing. A read or the scrub finds the damage, which a peer repairs.
-- **Cost:** B210 is open again.
+- **Cost:** B210 was open again, until a fix that verifies the packed copy.
 - **Tests:** in `packs`, `reads_the_logged_duplicate_of_a_packed_object_with_undetected_damage`, `admits_a_logged_pack_under_a_size_limit_while_a_pack_index_is_damaged` and
   `keeps_the_depth_of_a_logged_delta_whose_whole_base_duplicates_a_packed_delta`; `space::holds_the_size_limit_against_logged_duplicates_of_packed_objects`.

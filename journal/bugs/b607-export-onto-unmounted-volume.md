@@ -1,14 +1,14 @@
-# B607: an export onto an unmounted volume succeeds (open)
+# B607: an export onto an unmounted volume succeeded
 
+- **Status:** partly fixed. An exporter without the state directory of its earlier runs still has the bug.
 - **Finder:** an independent tester (a model).
-- **Symptom:** The backup volume is not mounted. `repo export /backup/git` creates that directory below the mount point, and exits with 0. The next mount hides the generation, so a restore returns an older state.
+- **Symptom:** The backup volume is not mounted. `repo export /backup/git` created that directory below the mount point, and exited with 0. The next mount hid the generation, so a restore returned an older state.
 - **Cause:** The export creates an absent directory. With the volume absent, nothing in the file system distinguishes that run from the documented first one.
-- **Workaround:** Name a symbolic link to the directory, which fails without its target, or give the job's unit `RequiresMountsFor=`.
-- **Rejected options, none measured:**
-  - Requiring an existing directory breaks every script that exports into a new one, such as one per date, and still accepts an empty mount point as the export directory.
+- **Fix:** Each export records the mount point of its directory in its user's state directory. An export at or below a recorded path fails, before and after its work, unless that path is a mount point or has the recorded inode. A record of the mount point instead of the directory also covers one directory per date, and permits a deletion on purpose.
+- **Remainder:** A new container, a user without a writable state directory, and the first export of this release have no record. A symbolic link to the directory, or `RequiresMountsFor=`, protects those.
+- **Rejected options for it, none measured:**
+  - Requiring an existing directory breaks every script that exports into a new one, and still accepts an empty mount point.
   - A marker file with an option such as `--create` is sound, but breaks every first run and the same scripts. Those would pass the option always, and regain the bug.
-  - A record of the directory on the exporting machine is absent in a new container. It also rejects a directory that was deleted on purpose.
-  - A record in the cluster has the second defect too, and a path means nothing across machines.
-  - `/etc/fstab` lacks mount units, automounts and manual mounts.
-  - An option that demands an existing export directory protects only those who know of the bug, as the symbolic link does.
-- **Tests:** None passes. The fix needs a decision to break the first run.
+  - A path in a record of the cluster means nothing across machines, and a container sees a mount point even if the host's volume is absent.
+- **Cost:** One small file per volume. After the retirement of a volume, an export below its mount point fails until that file is deleted.
+- **Tests:** `backups::export_fails_below_the_mount_point_of_an_absent_volume`; `refquorum-admin`, `transfer::volumes::tests`. The expected failure is `backups_0_8/export_without_state_onto_unmounted_volume`.

@@ -93,8 +93,9 @@ fn exports_and_restores_every_setting() {
         &schemas["SettingsDescription"]["allOf"][1]["properties"],
     ];
     for field in property_lists.into_iter().flat_map(|properties| properties.as_object().unwrap().keys()) {
-        // An export fails a repository with a `transfer_state`.
-        let is_exempt = ["old_settings_version", "transfer_state"].contains(&field.as_str());
+        // An export fails a repository with a `transfer_state`, and a restore records its own checkpoint.
+        let is_exempt =
+            ["import_checkpoint", "old_settings_version", "transfer_state"].contains(&field.as_str());
         assert!(is_exempt || values.get(field).is_some(), "the setting {field} has no test value");
     }
     let remote = cluster.open_remote(name);
@@ -1072,4 +1073,23 @@ fn backup_scripts_pass_on_no_connection_of_their_caller() {
             "script={script}"
         );
     }
+}
+
+#[test]
+fn export_fails_below_the_mount_point_of_an_absent_volume() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    create_distinct_repository(&cluster, "unmounted/a");
+    fs::create_dir(directory.path().join("volume")).unwrap();
+    let mut export = create_repo_command(&cluster, &directory, "export volume/git unmounted");
+    export.env("XDG_STATE_HOME", directory.path().join("state"));
+    let mut mounted_export = Command::new("unshare");
+    mounted_export
+        .args(["--map-root-user", "--mount", "sh", "-ec", r#"mount -t tmpfs tmpfs volume; "$@"; "$@""#, "sh"])
+        .arg(export.get_program())
+        .args(export.get_args())
+        .env("XDG_STATE_HOME", directory.path().join("state"))
+        .current_dir(&directory);
+    expect_success(&mut mounted_export);
+    assert_contains(&expect_failure(&mut export), "is not mounted");
+    assert_eq!(fs::read_dir(directory.path().join("volume")).unwrap().count(), 0);
 }

@@ -345,6 +345,15 @@ mod tests {
         assert_eq!(list_absent_oids(&replicas[0].audit_refs().await.unwrap()), [blob_oid]);
         let result = update_tag(&replicas[0], None, Some(tree_oid)).await;
         assert_eq!(result, Err(RefError::MissingObject { oid: blob_oid }));
+
+        let (parent_tree, mut writer) =
+            ([b"40000 directory\0", tree_oid.as_bytes()].concat(), PackWriter::new(ObjectFormat::Sha1));
+        writer.add_object(ObjectKind::Tree, &parent_tree);
+        let new_oid = hash_object(ObjectFormat::Sha1, ObjectKind::Tree, &parent_tree).ok();
+        let updates = [RefUpdate { name: RefName::from_trusted(TAG_NAME), old_oid: None, new_oid }];
+        let pack = PackData::Memory(writer.finish_pack().unwrap().into());
+        let results = replicas[0].update_refs(&TestNode::build_writer(), &updates, true, Some(pack)).await;
+        assert_eq!(results.unwrap(), [Err(RefError::MissingObject { oid: blob_oid })]);
         push_blob_to_ref(&replicas[0], RefName::from_trusted("refs/tags/blob"), 100).await.unwrap();
     }
 

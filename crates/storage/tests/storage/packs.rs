@@ -748,18 +748,31 @@ fn postpones_a_due_packing_while_its_repository_is_collected() {
 
 #[test]
 fn postpones_a_due_packing_if_a_collection_begins_between_its_steps() {
-    let fixture = Fixture::with_small_packs();
+    // The lock is not fair, so the packing may take it again before the collection.
+    (0..10).for_each(|_| collect_during_packing());
+}
+
+fn collect_during_packing() {
+    let (mut fixture, is_in_step) = (Fixture::with_small_packs(), Arc::new(AtomicBool::new(false)));
+    let callback_flag = is_in_step.clone();
+    // The first step of the packing holds its lock until the collection waits for it.
+    fixture.options.measure_space = Arc::new(move |_| {
+        if std::thread::current().name() == Some("packing") && !callback_flag.swap(true, Ordering::SeqCst) {
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        // Below the watermark, each write measures the space.
+        Ok((23 << 20, 64 << 20))
+    });
     let storage = fixture.open_storage();
     let store = storage.open_objects(&REPOSITORY);
     let main = Revision::default().push_commits(&store, 10, &mut StdRng::seed_from_u64(1));
     index_all_records(&storage);
     wait_until("packing is due", || storage.list_due_packings() == [REPOSITORY]);
     std::thread::scope(|scope| {
-        let packing = scope.spawn(|| store.try_run_due_packing(main.to_default_branch()));
-        // The packing has begun, and has a step for each segment.
-        while !packing.is_finished() && store.get_packed_branch().unwrap().is_none() {
-            std::thread::yield_now();
-        }
+        let builder = std::thread::Builder::new().name("packing".into());
+        let packing =
+            builder.spawn_scoped(scope, || store.try_run_due_packing(main.to_default_branch())).unwrap();
+        wait_until("the packing writes a file", || is_in_step.load(Ordering::SeqCst));
         let get_roots = || {
             wait_until("try_run_due_packing returns during the collection", || packing.is_finished());
             Ok(vec![main.get_oid()])

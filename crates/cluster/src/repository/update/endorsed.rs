@@ -102,7 +102,9 @@ impl Update<'_> {
             return Ok(false);
         };
         self.remove_committed_oids(&mut prerequisites);
-        if prerequisites.len() > MAX_PREREQUISITE_COUNT {
+        if prerequisites.len() > MAX_PREREQUISITE_COUNT
+            || (!prerequisites.is_empty() && repository.has_only_incomplete_history()?)
+        {
             return Ok(false);
         }
         let (objects, mut size_reservation) = (&*repository.handle.objects, None);
@@ -170,9 +172,6 @@ impl Update<'_> {
         if !other_oids.is_empty() {
             let mut stored_oids = other_oids.clone();
             stored_oids.retain(|oid| objects.attached_oids.binary_search(oid).is_err());
-            if !stored_oids.is_empty() && repository.has_only_incomplete_history().ok()? {
-                return None;
-            }
             objects.prerequisites.extend(&stored_oids);
             objects.pins.push(repository.pin_objects(stored_oids).await.ok().filter(Pin::is_complete)?);
             let other_targets = self.peel_targets(pack.clone(), other_oids).await.ok()?;

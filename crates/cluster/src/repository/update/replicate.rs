@@ -239,6 +239,15 @@ impl Update<'_> {
         Ok(())
     }
 
+    /// Returns false if each new value is evidently committed, or is in an attachment that links only such values.
+    pub(super) fn may_link_uncommitted_objects(&self) -> bool {
+        let mut oids = self.list_oids(|command| &command.new);
+        oids.retain(|oid| self.stored_pack.attached_oids.binary_search(oid).is_err());
+        oids.extend(&self.stored_pack.prerequisites);
+        self.remove_committed_oids(&mut oids);
+        !oids.is_empty()
+    }
+
     /// Removes the duplicates from `oids`, and those that are evidently committed already.
     pub(super) fn remove_committed_oids(&self, oids: &mut Vec<ObjectId>) {
         let old_oids = self.list_oids(|command| &command.expected).into_iter();

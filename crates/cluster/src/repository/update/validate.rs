@@ -128,9 +128,8 @@ impl Update<'_> {
                 .run_blocking(move || repository.resolve_targets(&oids, level))
                 .await?
         };
-        // An update without objects may return a ref to a former value.
         let mut absent_oids = HashMap::default();
-        if self.stored_pack.checked_size_limit.is_none() && self.repository.has_only_incomplete_history()? {
+        if self.may_link_uncommitted_objects() && self.repository.has_only_incomplete_history()? {
             let mut stored_oids = self.list_oids(|command| &command.new);
             stored_oids.retain(|oid| !missing_oids.contains(oid));
             absent_oids = Box::pin(self.repository.find_absent_objects(stored_oids)).await?;
