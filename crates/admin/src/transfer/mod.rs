@@ -3,6 +3,7 @@
 mod bundle;
 mod chain_objects;
 mod checked_json;
+mod checkpoint;
 mod clock;
 pub(crate) mod export;
 mod export_locks;
@@ -26,6 +27,7 @@ mod shard;
 mod source;
 mod upload;
 mod version_6;
+mod volumes;
 
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;

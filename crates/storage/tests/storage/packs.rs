@@ -534,7 +534,7 @@ fn frees_an_upload_of_objects_that_are_already_packed() {
         (storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes, fixture.get_size("data"))
     };
     let insert_and_pack = || {
-        store.insert_pack(builder.build_pack()).unwrap();
+        store.insert_duplicates(builder.build_pack()).unwrap();
         store.pack_objects(None).unwrap();
         measure_bytes()
     };
@@ -743,6 +743,46 @@ fn postpones_a_due_packing_while_its_repository_is_collected() {
     });
     assert_eq!(storage.list_due_packings(), [REPOSITORY]);
     store.try_run_due_packing(main.to_default_branch()).unwrap();
+    assert_eq!(check_segments(&store).last(), main.commit.as_ref());
+}
+
+#[test]
+fn postpones_a_due_packing_if_a_collection_begins_between_its_steps() {
+    // The lock is not fair, so the packing may take it again before the collection.
+    (0..10).for_each(|_| collect_during_packing());
+}
+
+fn collect_during_packing() {
+    let (mut fixture, is_in_step) = (Fixture::with_small_packs(), Arc::new(AtomicBool::new(false)));
+    let callback_flag = is_in_step.clone();
+    // The first step of the packing holds its lock until the collection waits for it.
+    fixture.options.measure_space = Arc::new(move |_| {
+        if std::thread::current().name() == Some("packing") && !callback_flag.swap(true, Ordering::SeqCst) {
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        // Below the watermark, each write measures the space.
+        Ok((23 << 20, 64 << 20))
+    });
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let main = Revision::default().push_commits(&store, 10, &mut StdRng::seed_from_u64(1));
+    index_all_records(&storage);
+    wait_until("packing is due", || storage.list_due_packings() == [REPOSITORY]);
+    std::thread::scope(|scope| {
+        let builder = std::thread::Builder::new().name("packing".into());
+        let packing =
+            builder.spawn_scoped(scope, || store.try_run_due_packing(main.to_default_branch())).unwrap();
+        wait_until("the packing writes a file", || is_in_step.load(Ordering::SeqCst));
+        let get_roots = || {
+            wait_until("try_run_due_packing returns during the collection", || packing.is_finished());
+            Ok(vec![main.get_oid()])
+        };
+        storage.collect_garbage(&REPOSITORY, get_roots).unwrap();
+        packing.join().unwrap().unwrap();
+    });
+    if storage.list_due_packings() == [REPOSITORY] {
+        store.try_run_due_packing(main.to_default_branch()).unwrap();
+    }
     assert_eq!(check_segments(&store).last(), main.commit.as_ref());
 }
 

@@ -102,7 +102,9 @@ impl Update<'_> {
             return Ok(false);
         };
         self.remove_committed_oids(&mut prerequisites);
-        if prerequisites.len() > MAX_PREREQUISITE_COUNT {
+        if prerequisites.len() > MAX_PREREQUISITE_COUNT
+            || (!prerequisites.is_empty() && repository.has_only_incomplete_history()?)
+        {
             return Ok(false);
         }
         let (objects, mut size_reservation) = (&*repository.handle.objects, None);
