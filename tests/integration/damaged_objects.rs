@@ -280,6 +280,14 @@ fn verification_reports_a_damaged_blob_that_no_peer_can_supply() {
         assert!(!output.status.success(), "{output:?}");
         format!("{output:?}").contains("refs/heads/main: it reaches an object that is damaged")
     });
+    // A replica that knows of the damage needs no option.
+    let url = &cluster.get_node(EAST_1).url;
+    let mut command = crate::harness::create_command(&["repo", "verify", &remote.name, "--url", url]);
+    command.env("REFQUORUM_TOKEN", cluster.sign_admin_token());
+    wait_until("a plain verification reports the damage", || {
+        format!("{:?}", command.output().unwrap())
+            .contains("refs/heads/main: it reaches an object that is damaged")
+    });
 }
 
 #[test]

@@ -349,6 +349,25 @@ fn fast_forward_undoes_no_reset_deletion_or_erasure() {
 }
 
 #[test]
+fn repeated_import_undoes_a_deletion_only_with_overwrite() {
+    let (cluster, local) =
+        (TestCluster::start_private(&["--set=group_count=1"]), GitRepository::create_empty());
+    local.commit_file("file", "1");
+    let remote = cluster.open_remote("repeated/import");
+    let mut import = create_import(&cluster, &remote.name, local.get_path());
+    expect_success(&mut import);
+    local.run_git(&["branch", "topic"]);
+    expect_success(&mut import);
+    local.run_git(&["push", &remote.get_url(EAST_1), ":refs/heads/topic"]);
+    assert_contains(&expect_failure(&mut import), "refs/heads/topic was deleted");
+    cluster.run_admin(&format!("repo gc {} --retention 0s", remote.name));
+    assert_contains(&expect_failure(&mut import), "an erasure has purged the ref history");
+    assert_eq!(remote.read_ref(WEST_1, "refs/heads/topic"), None);
+    expect_success(import.arg("--overwrite"));
+    assert!(remote.read_ref(WEST_1, "refs/heads/topic").is_some());
+}
+
+#[test]
 fn fast_forward_undoes_no_push_that_has_left_the_history() {
     let cluster = TestCluster::start_private(&["--set=group_count=1", "--set=retention=2s"]);
     let local = GitRepository::create_empty();

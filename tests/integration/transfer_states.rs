@@ -236,8 +236,9 @@ fn restore_that_may_not_add_a_setting_changes_all_refs_or_none() {
     expect_success(&mut create_import(&cluster, "unmarked/a", local.get_path()));
     remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 1 << 20})).expect_status(200);
     expect_success(&mut create_repo_command(&cluster, &directory, "export ."));
-    remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": null})).expect_status(200);
-    (0..11).for_each(|index| _ = local.run_git(&["push", &remote.get_url(EAST_1), &format!(":v{index}")]));
+    cluster.run_admin("repo delete unmarked/a");
+    (0..11).for_each(|index| _ = local.run_git(&["tag", "--delete", &format!("v{index}")]));
+    expect_success(&mut create_import(&cluster, "unmarked/a", local.get_path()));
     let output = expect_failure(&mut create_repo_command(&cluster, &directory, "restore ."));
     assert_eq!((remote.list_refs(WEST_1), read_settings(&remote)), (expected, json!(["main", null, null])));
     assert_contains(&output, "max_refs_per_push");

@@ -70,41 +70,50 @@ fn classify_replicas(first: &[Replica], current: &[Replica]) -> Outcome {
     }
 }
 
+#[derive(Deserialize)]
+struct AuditResult {
+    refs: Vec<UnclonableRef>,
+    /// Nodes of releases up to 0.7.0 send none.
+    #[serde(default)]
+    has_damaged_objects: bool,
+}
+
+#[derive(Deserialize)]
+struct UnclonableRef {
+    name: String,
+    reason: String,
+    /// Nodes of releases up to 0.7.0 send none.
+    #[serde(default)]
+    is_former_value: bool,
+}
+
+impl UnclonableRef {
+    fn describe_finding(&self) -> String {
+        format!("{}: {}", self.name, self.reason)
+    }
+}
+
+fn request_audit(client: &Client, name: &RepositoryName, audits: bool) -> Result<AuditResult> {
+    let path = format!("repos/{name}/unclonable-refs?audit={audits}");
+    match audits {
+        true => client.call_api_with_timeout(Method::GET, &path, &Value::Null, None),
+        // A node audits a repository that it has not audited before.
+        false => client.get_slow_json(&path, REQUEST_TIMEOUT),
+    }
+}
+
 /// Omits the values that only the ref history has.
 pub(crate) fn describe_unclonable_refs(
     client: &Client,
     name: &RepositoryName,
     audits: bool,
 ) -> Result<Vec<String>> {
-    describe_findings(client, name, audits, false)
-}
-
-fn describe_findings(
-    client: &Client,
-    name: &RepositoryName,
-    audits: bool,
-    includes_history: bool,
-) -> Result<Vec<String>> {
-    #[derive(Deserialize)]
-    struct RefList {
-        refs: Vec<UnclonableRef>,
-    }
-    #[derive(Deserialize)]
-    struct UnclonableRef {
-        name: String,
-        reason: String,
-        /// Nodes of releases up to 0.7.0 send none.
-        #[serde(default)]
-        is_former_value: bool,
-    }
-    let path = format!("repos/{name}/unclonable-refs?audit={audits}");
-    let list: RefList = match audits {
-        true => client.call_api_with_timeout(Method::GET, &path, &Value::Null, None)?,
-        // A node audits a repository that it has not audited before.
-        false => client.get_slow_json(&path, REQUEST_TIMEOUT)?,
-    };
-    let findings = list.refs.iter().filter(|finding| includes_history || !finding.is_former_value);
-    Ok(findings.map(|UnclonableRef { name, reason, .. }| format!("{name}: {reason}")).collect())
+    let findings = request_audit(client, name, audits)?.refs;
+    Ok(findings
+        .iter()
+        .filter(|finding| !finding.is_former_value)
+        .map(UnclonableRef::describe_finding)
+        .collect())
 }
 
 fn verify_repository(client: &Client, name: &RepositoryName, arguments: &VerifyArguments) -> Result<Outcome> {
@@ -112,7 +121,11 @@ fn verify_repository(client: &Client, name: &RepositoryName, arguments: &VerifyA
     if outcome.is_failure {
         return Ok(outcome);
     }
-    let findings = describe_findings(client, name, arguments.objects, true)?;
+    let mut audit = request_audit(client, name, arguments.objects)?;
+    if audit.has_damaged_objects && !arguments.objects {
+        audit = request_audit(client, name, true)?;
+    }
+    let findings: Vec<_> = audit.refs.iter().map(UnclonableRef::describe_finding).collect();
     let warnings =
         client.find_description(name)?.map(|description| description.list_warnings()).unwrap_or_default();
     Ok(if findings.is_empty() {

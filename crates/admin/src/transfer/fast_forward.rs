@@ -9,6 +9,7 @@ use indicatif::ProgressBar;
 use super::checkpoint::check_history_coverage;
 use super::git::GitCommand;
 use super::import::Import;
+use super::push::ObjectSource;
 use super::upload::{has_directory_conflict, is_staging_ref};
 use crate::client::{RefMap, RepositoryDescription};
 use crate::history::read_history;
@@ -45,11 +46,11 @@ pub(super) fn merge_refs(
     Ok(merged_refs)
 }
 
-/// Fails if the fast-forward of `remote_refs` to `source_refs` would undo a deletion or a forced update.
+/// Fails if the update of `remote_refs` to `source_refs` would undo a deletion or a forced update.
 pub(super) fn check_no_reverted_push(
     import: &Import,
     description: &RepositoryDescription,
-    clone: &Path,
+    source: ObjectSource,
     remote_refs: &RefMap,
     source_refs: &RefMap,
 ) -> Result<()> {
@@ -60,6 +61,9 @@ pub(super) fn check_no_reverted_push(
         description.erasure_version.as_deref().is_none_or(|version| version == INITIAL_ERASURE_VERSION),
         "an erasure has purged the ref history, so the update of {first_name} may restore erased commits: use `git push`"
     );
+    // Creations need no objects, whose extraction from an export is slow.
+    let moves_ref = updates.iter().any(|(name, _)| remote_refs.contains_key(*name));
+    let clone = moves_ref.then(|| source.prepare_clone(import.bar)).transpose()?;
     let check_update = |&(name, new_oid): &(&String, &String)| {
         let mut lost_oids = HashSet::new();
         read_history(import.client, import.name, name, usize::MAX, |change| {
@@ -69,7 +73,7 @@ pub(super) fn check_no_reverted_push(
         if lost_oids.is_empty() {
             return Ok(());
         }
-        let Some(old_oid) = remote_refs.get(name) else {
+        let Some((old_oid, clone)) = remote_refs.get(name).zip(clone) else {
             bail!(
                 "{name} was deleted in the repository: delete it in the source too, or create it with `git push`"
             )

@@ -22,7 +22,7 @@ use super::source::{Source, parse_source_list};
 use super::upload::{Upload, is_staging_ref};
 use super::{TransferArguments, is_path_present, version_6};
 use crate::bulk::Outcome;
-use crate::client::{Client, RefMap, RepositorySettings};
+use crate::client::{Client, RefMap, RepositoryDescription, RepositorySettings};
 use crate::output::Output;
 use crate::repository::parse_object_format;
 
@@ -207,7 +207,13 @@ impl Import<'_> {
             kept_names = target_refs.keys().filter(|name| !refs.contains_key(*name)).cloned().collect();
             let description = marker.read_description()?;
             if is_fast_forward && !is_created {
-                check_no_reverted_push(self, &description, source.prepare_clone(bar)?, &remote_refs, refs)?;
+                check_no_reverted_push(self, &description, source, &remote_refs, refs)?;
+            } else if !is_created
+                && !self.destination.overwrite
+                && may_have_deleted_refs(&description, &remote_refs)
+            {
+                check_no_reverted_push(self, &description, source, &remote_refs, refs)
+                    .context("the repository exists, and lacks a ref of the source: pass --overwrite to create it anyway")?;
             }
             // A concurrent push can make every repetition of a fast-forward fail, which would leave a mark, and so stop
             // the exports.
@@ -324,6 +330,13 @@ impl Import<'_> {
         }
         Ok(source_refs.clone())
     }
+}
+
+/// Returns false for a repository whose absent refs an unfinished transfer explains, or that has had no refs.
+fn may_have_deleted_refs(description: &RepositoryDescription, remote_refs: &RefMap) -> bool {
+    let has_checkpoint =
+        description.import_checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.refs_checksum.is_some());
+    check_transfer_finished(description).is_ok() && (has_checkpoint || !remote_refs.is_empty())
 }
 
 /// Returns `main`, else `master`, else the first of the branches for whose oid `is_candidate` holds.

@@ -109,6 +109,10 @@ impl Repository {
         context.run_blocking(find_objects).await
     }
 
+    pub fn has_damaged_objects(&self) -> bool {
+        self.handle.objects.has_damaged_objects()
+    }
+
     /// Verifies the hash of every object that the current refs reach, and returns the first 100 refs with a damaged one.
     /// These findings are not stored, because a repair ends them without a change of the ref.
     pub async fn list_damaged_refs(&self) -> Result<Vec<UnclonableRef>> {

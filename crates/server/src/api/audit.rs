@@ -12,6 +12,8 @@ use crate::response::{Response, build_json_response};
 struct UnclonableRefList {
     /// The first 100.
     refs: Vec<UnclonableRef>,
+    /// Whether the called replica knows of a damaged object. Only `audit=true` lists the refs that reach one.
+    has_damaged_objects: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -47,5 +49,8 @@ pub(crate) async fn list_unclonable_refs(call: &Call<'_>, name: &str) -> Result<
             is_former_value: history_version.is_some(),
         };
     let refs = findings.into_iter().map(convert_finding).collect();
-    Ok(build_json_response(StatusCode::OK, &UnclonableRefList { refs }))
+    Ok(build_json_response(
+        StatusCode::OK,
+        &UnclonableRefList { refs, has_damaged_objects: repository.has_damaged_objects() },
+    ))
 }
