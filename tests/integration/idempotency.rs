@@ -434,8 +434,11 @@ fn resent_push_with_a_stale_ref_commits_no_other_ref() {
     let (remote, oid) = (cluster.create_remote(), local.commit_file("file", "base"));
     let (updates, pack) =
         ([MAIN, BRANCH].map(|name| (name, None, Some(&*oid))), local.create_pack(&["main"]));
-    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
-    assert_contains(&remote.send_raw_push(EAST_1, "agent=git/2", &updates, &pack), "outcome unknown");
+    let send_push = || remote.send_raw_push(EAST_1, "agent=git/2", &updates, &pack);
+    assert_contains(&send_push(), &format!("ok {BRANCH}"));
+    remote.update_refs(EAST_1, &[(BRANCH, Some(&oid), None)]).expect_status(200);
+    remote.read_push_advertisement(EAST_1);
+    assert_contains(&send_push(), "outcome unknown");
     assert_eq!(remote.read_ref(EAST_1, BRANCH), None);
 }
 

@@ -73,6 +73,7 @@ mod recovery;
 mod released_exports;
 mod replica_states;
 mod request_resources;
+mod resent_pushes;
 mod restored_revocations;
 mod resumed_snapshots;
 mod review_reads;

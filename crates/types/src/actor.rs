@@ -10,6 +10,9 @@ const MAX_SUBJECT_LENGTH: usize = 128;
 pub struct Actor {
     pub token_id: [u8; 16],
     pub subject: Option<Box<str>>,
+    /// A digest of the commands, if the write is a push that Git may resend.
+    #[serde(with = "crate::added_field")]
+    pub push_digest: Option<[u8; 8]>,
 }
 
 impl Actor {

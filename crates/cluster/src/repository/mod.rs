@@ -107,7 +107,7 @@ impl Service for Repositories {
         router.add_rpc::<history::FindObjects>(self);
         router.add_rpc::<history::ListEntries>(self);
         router.add_rpc::<history::ReadDurably>(self);
-        router.add_rpc::<update::resent_pushes::FindAdvertisement>(self);
+        router.add_rpc::<update::resent_pushes::SearchPush>(self);
     }
 }
 

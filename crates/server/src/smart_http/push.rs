@@ -3,7 +3,7 @@
 //! libcurl sends a POST again if a reused connection closes before the first byte of the response, which
 //! [`super::push_connection`] makes harmless. For a client whose proxy keeps the connection open, the called node
 //! also flushes the response headers before it commits the push or passes it to a peer, which covers its own crash.
-//! The history of its ref reveals a push that is resent all the same: see `Writer::may_be_resent`.
+//! The history of its ref reveals a push that is resent all the same: see `Writer::push_digest`.
 
 use std::collections::HashSet;
 use std::convert::Infallible;
@@ -15,7 +15,9 @@ use futures_util::{FutureExt, stream};
 use http::{HeaderValue, StatusCode};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
-use refquorum_cluster::{Error as ClusterError, Forwarded, PackStreams, RefError, RefUpdate, Repository};
+use refquorum_cluster::{
+    Error as ClusterError, Forwarded, PackStreams, RefError, RefUpdate, Repository, RequestDigest,
+};
 use refquorum_git::ShortagePolicy;
 use refquorum_git::pkt_line::{KEEPALIVE_INTERVAL, KEEPALIVE_PACKET};
 use refquorum_git::receive_pack::{Capabilities, Command, PushRequest, encode_fatal_message, encode_report};
@@ -297,7 +299,8 @@ async fn apply_commands(
             writer.set_pack_streams(streams);
             pack = Some(data);
         }
-        writer.may_be_resent = request.capabilities.agent;
+        let may_be_resent = request.capabilities.agent && !call.claims.extension.is_single_connection;
+        writer.push_digest = may_be_resent.then(|| compute_push_digest(request));
         writer.is_import =
             call.claims.is_admin() && request.push_options.iter().any(|option| option[..] == *b"import");
         repository.update_refs(&writer, &updates, is_atomic, pack).await?
@@ -307,6 +310,19 @@ async fn apply_commands(
         *result = update_result.map_err(|error| format_rejection(&update.name, &error));
     }
     Ok(results)
+}
+
+fn compute_push_digest(request: &PushRequest) -> RequestDigest {
+    let mut bytes = vec![u8::from(request.capabilities.atomic)];
+    for Command { old_oid, new_oid, name } in &request.commands {
+        let [old_bytes, new_bytes] =
+            [old_oid, new_oid].map(|oid| oid.as_ref().map_or(&[][..], |oid| oid.as_bytes()));
+        for field in [old_bytes, new_bytes, name] {
+            bytes.extend((field.len() as u32).to_le_bytes());
+            bytes.extend_from_slice(field);
+        }
+    }
+    RequestDigest::from_bytes(&bytes)
 }
 
 /// Returns the `ng` reason. For a stale ref, programs match `stale` or the message of stock Git.

@@ -89,7 +89,7 @@ impl<'a> Update<'a> {
             results: vec![Ok(()); updates.len() + commands.len()],
             commands: updates.iter().map(to_command).chain(commands).enumerate().collect(),
             local_guard: None,
-            unchecked_stale_command: None,
+            unchecked_rejections: Vec::new(),
             size: measure_updates(updates, &repository.handle.get_registers())? + commands_size,
             has_barrier: repository.has_full_barrier,
             has_full_barrier: repository.has_full_barrier,

@@ -57,7 +57,6 @@ impl Update<'_> {
         let permit = confirmed.admit_update(self.size, self.compute_max_growth()).await?;
         self.check_scope_limit(confirmed).await?;
         while !self.commands.is_empty() {
-            self.check_stale_push().await?;
             let snapshot = confirmed.take_snapshot()?;
             self.enforce_policy(&snapshot.settings).await?;
             if self.commands.is_empty() {
@@ -70,6 +69,7 @@ impl Update<'_> {
                 self.reject_commands(vec![(self.commands.len() - 1, Rejection::Stale { actual: None })]);
                 continue;
             }
+            self.check_rejected_push().await?;
             self.check_resent_push(snapshot.get_registers()).await?;
             let StoredPack { attachment, attached_oids, linked_oids, .. } = &self.stored_pack;
             let verified_oids = [&attached_oids[..], linked_oids].concat();
@@ -110,11 +110,9 @@ impl Update<'_> {
         if context.has_version(ClusterVersion::V7) {
             request.update.attached_oids = attached_oids;
         }
-        request.update.actor = self
-            .writer
-            .actor_override
-            .clone()
-            .unwrap_or_else(|| context.build_actor(&self.writer.credential));
+        request.update.actor = self.writer.actor_override.clone().unwrap_or_else(|| {
+            self.build_push_actor().or_else(|| context.build_actor(&self.writer.credential))
+        });
         // Concurrent updates can take the exported repository above the threshold, but not above `max_refs_size`.
         request.update.max_import_size =
             self.writer.is_import.then_some(context.config.limits.max_refs_size as usize);

@@ -81,10 +81,10 @@ impl Update<'_> {
             || !self.allows_unstored_objects(&snapshot.settings)
             || !self.is_within_scope_limits()
             || self.check_space_for_refs().is_err()
-            || self.find_suspected_resend(snapshot.get_registers()).await?.is_some()
         {
             return Ok(false);
         }
+        self.check_resent_push(snapshot.get_registers()).await?;
         let (counters, started_at) = (&repository.repositories.context.counters, Instant::now());
         let Some(UnstoredObjects {
             attachment,

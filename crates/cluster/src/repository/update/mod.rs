@@ -45,7 +45,7 @@ use crate::environment::BlockingPool;
 use crate::object_transfer::attachment::MAX_INLINE_PACK_SIZE;
 use crate::replica_host::ReadOptions;
 use crate::repository::history::SearchScope;
-use crate::{ConfirmedRepository, Credential, Error, ProxiedWrite, Repository, Result};
+use crate::{ConfirmedRepository, Credential, Error, ProxiedWrite, Repository, RequestDigest, Result};
 
 /// Bounds the validations of one pack that follow a fetch of its missing objects.
 const MAX_REVALIDATION_COUNT: usize = 4;
@@ -65,9 +65,9 @@ pub struct Writer {
     pub is_import: bool,
     /// Set for an admin token, which `read_only` and `protected_refs` do not bind.
     pub is_admin: bool,
-    /// Set for a push that follows an advertisement, and that its HTTP library may send twice. Its outcome is unknown if
-    /// the token has made the same change before, unless it has got an advertisement since.
-    pub may_be_resent: bool,
+    /// That of the commands of a push that follows an advertisement, and that its HTTP library may send twice. Its outcome
+    /// is unknown if the token has committed an equal push, unless it has got an advertisement of the old values since.
+    pub push_digest: Option<RequestDigest>,
     /// Replaces the credential's token in the history and in events, for an update on behalf of several tokens.
     pub actor_override: Option<Option<Arc<Actor>>>,
     /// Validates a pack that is too large for an async worker.
@@ -87,7 +87,7 @@ impl Writer {
             namespace_prefixes,
             is_import: false,
             is_admin: false,
-            may_be_resent: false,
+            push_digest: None,
             actor_override: None,
             validation_pool: BlockingPool::LowPriority,
         }
@@ -148,8 +148,8 @@ struct Update<'a> {
     commands: Vec<(usize, Command)>,
     /// See [`Repository::update_refs_and_registers`].
     local_guard: Option<Guard>,
-    /// The first command that is rejected as stale, until [`Self::check_stale_push`].
-    unchecked_stale_command: Option<Command>,
+    /// The commands of a push that have failed a check, until [`Self::check_rejected_push`].
+    unchecked_rejections: Vec<(usize, Command)>,
     /// The size of the transaction, which includes the registers in the directories of its names.
     size: usize,
     /// Set once a read has covered the names, which makes a failed check against the local refs final.
@@ -195,6 +195,10 @@ impl Repository {
         match update.run_stages(pack).await {
             Err(Error::NoQuorum(_)) if self.has_left_seat() => return Err(Error::Moved),
             Err(Error::Git(_)) if self.handle.transfer.gate.is_deleted() => return Err(Error::Moved),
+            Err(Error::Git(error)) if error.is_client_error() => {
+                update.unchecked_rejections.append(&mut update.commands);
+                return Box::pin(update.check_rejected_push()).await.and(Err(error.into()));
+            }
             result => result?,
         }
         if let ([RefUpdate { name, .. }], [result, ..]) = (updates, &update.results[..]) {
@@ -244,7 +248,7 @@ impl Update<'_> {
         self.commit_commands(confirmed).await?;
         if self.commands.is_empty() {
             drop((permits, self.turn.take()));
-            return Box::pin(self.check_stale_push()).await;
+            return Box::pin(self.check_rejected_push()).await;
         }
         permits.record_commit();
         Ok(())
@@ -329,8 +333,8 @@ impl Update<'_> {
             self.results.fill(Err(RefError::AtomicFailure));
         }
         for (index, error) in failures {
-            if matches!(error, RefError::Stale { .. }) && self.unchecked_stale_command.is_none() {
-                self.unchecked_stale_command = Some(self.commands[index].1.clone());
+            if self.writer.push_digest.is_some() {
+                self.unchecked_rejections.push(self.commands[index].clone());
             }
             self.results[self.commands[index].0] = Err(error);
         }

@@ -180,6 +180,11 @@ impl HistoryEntry {
         self.voted_oid.map(build_vote).into_iter().chain(self.other_votes.iter().cloned()).collect()
     }
 
+    pub fn has_vote_of(&self, actor: &Actor) -> bool {
+        let actors = self.other_votes.iter().map(|vote| &vote.actor);
+        actors.chain([&self.actor]).any(|other| other.as_deref() == Some(actor))
+    }
+
     /// Returns that of two entries of one version with the higher priority. If it has only a vote, it keeps the votes of
     /// the other entry too, because any of them may be the one that has succeeded.
     pub fn merge_entry(self, other: Self) -> Self {

@@ -26,6 +26,10 @@ impl RequestDigest {
         Self(*oid.as_bytes().first_chunk().expect("a SHA-256 digest has 32 bytes"))
     }
 
+    pub(crate) fn to_short_digest(self) -> [u8; 8] {
+        *self.0.first_chunk().expect("a digest has 16 bytes")
+    }
+
     /// Returns the name of a register of receipts that only this digest identifies.
     pub(crate) fn build_register_name(self) -> RefName {
         RefName::from_trusted(&format!("{RECEIPT_PREFIX}{:032x}", u128::from_be_bytes(self.0)))
