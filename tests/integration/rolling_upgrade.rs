@@ -412,6 +412,39 @@ fn creates_a_cluster_of_the_earlier_version_if_one_founder_runs_the_release() {
 }
 
 #[test]
+#[ignore = "needs REFQUORUM_TEST_RELEASED_BINARY"]
+fn proxies_no_new_feature_to_a_replica_that_lacks_it() {
+    let (cluster, local) =
+        (start_released_cluster(&["--sites=east=3,west=2,far=1"]), GitRepository::create_empty());
+    let (remote, oid) = (cluster.create_remote(), local.commit_file("file", "base"));
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    let replicas = remote.send_get(EAST_1, "").expect_status(200).text;
+    let node_name = [EAST_1, EAST_2, "east-3"].into_iter().find(|name| !replicas.contains(name)).unwrap();
+    cluster.kill_nodes(&[node_name]);
+    start_nodes(&cluster, &[node_name], EXECUTABLE);
+    wait_until("the upgraded node proxies a read", || remote.try_get(node_name, "/refs").is_some());
+
+    let has_features = get_released_version() >= 7;
+    let body = json!({"updates": [{"name": "refs/heads/work", "old_oid": null, "new_oid": oid}]});
+    for response in [
+        crate::idempotency::send_keyed(&remote, node_name, "key", "POST", "/ref-transactions", &body),
+        remote.send_get(node_name, "/events"),
+        remote.send_get(node_name, "/archive"),
+    ] {
+        match has_features {
+            true => drop(response.expect_status(200)),
+            false => assert_eq!(response.expect_error(409), "upgrade_required"),
+        }
+    }
+    local.commit_file("file", "change");
+    let arguments = ["push", "-o", "method=squash", &remote.get_url(node_name), "main:refs/land/main"];
+    match has_features {
+        true => drop(local.run_git(&arguments)),
+        false => assert_contains(&local.run_failing_git(&arguments), "requires cluster_version=7"),
+    }
+}
+
+#[test]
 #[ignore = "needs release 0.6.0 in REFQUORUM_TEST_RELEASED_BINARY"]
 fn starts_the_ages_of_retained_data_at_the_upgrade() {
     const RETENTION: std::time::Duration = std::time::Duration::from_secs(20);

@@ -1,6 +1,6 @@
 //! Gates everything that a node of an earlier cluster version cannot obey. See `docs/formats.md`.
 
-use refquorum_types::ClusterVersion;
+use refquorum_types::{ClusterVersion, NodeId};
 
 use crate::{Error, NodeContext, Result};
 
@@ -13,6 +13,11 @@ impl NodeContext {
     /// Returns whether another node may have activated `version`, and may have stopped following the earlier rules.
     pub fn has_prepared_version(&self, version: ClusterVersion) -> bool {
         self.membership.get_versions().prepared >= version
+    }
+
+    /// Returns whether the latest heartbeat of the peer `node` shows a release that has `version`.
+    pub fn supports_version(&self, node: NodeId, version: ClusterVersion) -> bool {
+        self.membership.peers.get_supported_version(node) >= Some(version)
     }
 
     /// Rejects a request for `feature` unless `version` is active.

@@ -1,20 +1,22 @@
 //! What the proxying of a request does for particular routes: ref reads, long polls and settled writes.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use http::{Request, StatusCode};
 use refquorum_cluster::{ConnectionUse, Error as ClusterError, Forwarded, ProxyLimit, UndeclaredWrite};
 use refquorum_transport::ShortRequest;
 use refquorum_transport::body::create_full_body;
-use refquorum_types::NodeId;
+use refquorum_types::{ClusterVersion, NodeId};
 
 use crate::api::commits::describe_settled_commit;
 use crate::api::refs::{MAX_WAIT_SECONDS, build_transaction_response, refuse_proxied_wait};
 use crate::call::{Call, WAITED_TIME_HEADER};
 use crate::error::Result;
+use crate::idempotency::IDEMPOTENCY_KEY_HEADER;
 use crate::proxy::forward_call;
 use crate::response::Response;
-use crate::route::{RepositoryRoute, Route, find_parameter};
+use crate::route::{AdminRoute, RepositoryRoute, Route, find_parameter};
 
 /// Long polls, each of which counts for minutes, leave the rest of the node's limit on proxied requests to the others.
 static LONG_POLL_LIMIT: ProxyLimit = ProxyLimit::new(3072, "long polls");
@@ -71,8 +73,58 @@ async fn poll_replicas(call: &Call<'_>, mut nodes: &[NodeId], skipped_time: Dura
     }
 }
 
+/// Rejects a request for `feature` of cluster version 7 while one of `nodes` may run release 0.6.0, which would ignore
+/// the feature or answer 404. A prepared node has no connection to that release.
+pub(crate) fn check_proxied_feature(call: &Call<'_>, nodes: &[NodeId], feature: &'static str) -> Result<()> {
+    let version = ClusterVersion::V7;
+    match nodes.is_empty() || call.server.cluster.context.has_prepared_version(version) {
+        true => Ok(()),
+        false => Err(ClusterError::UpgradeRequired { feature, version }.into()),
+    }
+}
+
+/// Returns those of `nodes` that give the same answer to `route` as this release.
+fn select_capable_nodes<'a>(
+    call: &Call<'_>,
+    nodes: &'a [NodeId],
+    route: Route<'_>,
+) -> Result<Cow<'a, [NodeId]>> {
+    use RepositoryRoute::*;
+    let context = &call.server.cluster.context;
+    match route {
+        _ if context.has_prepared_version(ClusterVersion::V7) => {}
+        _ if route.accepts_idempotency_key() && call.head.headers.contains_key(IDEMPOTENCY_KEY_HEADER) => {
+            check_proxied_feature(call, nodes, "the header Idempotency-Key")?
+        }
+        Route::Repository(_, CreateMerge) => check_proxied_feature(call, nodes, "landing")?,
+        Route::Repository(_, ReadEvents) | Route::Admin(AdminRoute::ReadEvents) => {
+            check_proxied_feature(call, nodes, "an event feed")?
+        }
+        // These need no cluster version, but only a later release than 0.6.0 has them.
+        Route::Repository(
+            _,
+            LookUpRefs
+            | ReadBlob { .. }
+            | ReadArchive
+            | ListCommits { .. }
+            | FindMergeBases
+            | CompareRevisions,
+        ) => {
+            let is_capable = |node: &NodeId| context.supports_version(*node, ClusterVersion::V7);
+            let capable_nodes = Vec::from_iter(nodes.iter().copied().filter(is_capable));
+            if capable_nodes.is_empty() {
+                check_proxied_feature(call, nodes, "without an upgraded replica, this route")?;
+            }
+            return Ok(capable_nodes.into());
+        }
+        _ => {}
+    }
+    Ok(nodes.into())
+}
+
 /// Proxies any request other than a push.
 pub(crate) async fn forward_route(call: &Call<'_>, nodes: &[NodeId], route: Route<'_>) -> Result<Response> {
+    let nodes = &select_capable_nodes(call, nodes, route)?[..];
     if is_long_poll(call, route) {
         return forward_long_poll(call, nodes).await;
     }

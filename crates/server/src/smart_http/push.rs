@@ -342,6 +342,9 @@ async fn forward_push(
     request: &PushRequest,
     upload: &Upload,
 ) -> Result<Bytes> {
+    if is_landing(call, request) {
+        crate::route_proxy::check_proxied_feature(call, nodes, "landing")?;
+    }
     let create_request = || {
         let mut peer_request = http::Request::new(upload.create_body(call.server)?);
         if is_landing(call, request) {
