@@ -70,6 +70,7 @@ mod push;
 mod push_answers;
 mod push_haves;
 mod recovery;
+mod rejected_keys;
 mod released_exports;
 mod replica_states;
 mod request_resources;

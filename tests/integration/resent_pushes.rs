@@ -5,6 +5,7 @@ use serde_json::json;
 use crate::harness::*;
 
 const UNKNOWN_OUTCOME: &str = "outcome unknown";
+const BRANCH: &str = "refs/heads/work";
 const FIRST_BRANCH: &str = "refs/heads/first";
 const SECOND_BRANCH: &str = "refs/heads/second";
 

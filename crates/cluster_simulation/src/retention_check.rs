@@ -46,7 +46,7 @@ pub struct RetentionCheck {
     name_count: Cell<usize>,
 }
 
-fn get_new_oid(push: &Call) -> String {
+pub(crate) fn get_new_oid(push: &Call) -> String {
     let Request::UpdateRefs(transaction) = &push.request else { unreachable!("a push updates refs") };
     transaction.updates[0].new_oid.clone().expect("a push has a new value")
 }

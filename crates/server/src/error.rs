@@ -100,6 +100,7 @@ impl Error {
             RefError::NotCommit { .. }
             | RefError::UnclonableName { .. }
             | RefError::DeletesDefaultBranch
+            | RefError::RejectedKey
             | RefError::Duplicate => (StatusCode::UNPROCESSABLE_ENTITY, "invalid_request"),
         };
         Self::new(status, code, format_args!("{name}: {error}"))

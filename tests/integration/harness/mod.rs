@@ -27,7 +27,7 @@ pub use http::Response;
 pub use load::Workload;
 pub use preload::{DiskState, PreloadedNode, preload_faults};
 pub use process::NodeProcess;
-pub use remote::Remote;
+pub use remote::{RefUpdate, Remote};
 pub use socket::{build_creation, exchange_request};
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_refquorum");

@@ -15,6 +15,7 @@ mod reads;
 mod receipt_expiry;
 pub(crate) mod receipt_search;
 pub(crate) mod receipts;
+mod rejected_keys;
 mod signed_requests;
 mod snapshot;
 mod transfer;
@@ -96,6 +97,7 @@ impl Service for Repositories {
         router.add_rpc::<signed_requests::SwapSignedReceipt>(self);
         router.add_rpc::<inspection::InspectReplica>(self);
         router.add_rpc::<listing::ListNames>(self);
+        router.add_rpc::<rejected_keys::ExchangeRejection>(self);
         router.add_rpc::<receipt_search::FindReceipt>(self);
         router.add_rpc::<receipt_search::FindReceipts>(self);
         router.add_rpc::<receipt_search::FindVersionedReceipts>(self);

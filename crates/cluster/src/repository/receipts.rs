@@ -27,7 +27,7 @@ pub(super) fn build_register_prefix(ref_prefix: &str) -> String {
 }
 
 /// No ref name contains a colon, so no register is in the directory of another.
-fn build_register_name(ref_name: &RefName) -> RefName {
+pub(super) fn build_register_name(ref_name: &RefName) -> RefName {
     RefName::from_trusted(&(build_register_prefix(ref_name.as_str()) + ":"))
 }
 
@@ -137,7 +137,7 @@ impl Repository {
 
     /// Applies `updates`, of which there is at least one, and stores a receipt with the first ref, atomically. `commit`
     /// is that ref's new value if the request has built it. Changes nothing and returns the earlier receipt if that
-    /// ref has one with `digest`.
+    /// ref has one with `digest`. A rejection is [final](super::rejected_keys) for all attempts.
     pub async fn update_refs_once(
         &self,
         writer: &Writer,
@@ -164,7 +164,8 @@ impl Repository {
             max_parent_time: Some(parent_time),
             kind: ReceiptKind::Update,
         };
-        let (name, mut rejection) = (build_register_name(&update.name), None);
+        let (name, mut is_final) = (build_register_name(&update.name), false);
+        let mut rejection: Option<RefRejection> = None;
         loop {
             // The update fails unless the register of receipts is as in this snapshot.
             let registers = self.handle.get_registers();
@@ -179,8 +180,13 @@ impl Repository {
                 self.read_refs([]).await?;
                 return Ok(Ok(Some(earlier)));
             }
-            if let Some(error) = rejection {
-                return Ok(Err(error));
+            if let Some((index, error)) = &rejection {
+                if is_final || !error.depends_on_state() {
+                    return Ok(Err((*index, error.clone())));
+                }
+                Box::pin(self.prevent_later_attempts(updates, digest)).await?;
+                is_final = true;
+                continue;
             }
             let expected = registers.get_value(name.as_str());
             let mut commands = self.sweep_receipts(&registers, &name).await?;
@@ -190,8 +196,7 @@ impl Repository {
             let guard =
                 Guard { expected: registers.get_value(hashed_name.as_str()).cloned(), name: hashed_name };
             let pack = commit.as_ref().map(|commit| PackData::Memory(commit.pack.clone()));
-            let results =
-                self.update_refs_and_registers(writer, updates, commands, Some(guard), true, pack).await?;
+            let results = self.update_keyed_refs(writer, updates, commands, guard, digest, pack).await?;
             match find_final_result(results, updates.len()) {
                 // The rejection has made the local receipts current, so they are checked once more.
                 Some(Err(error)) => rejection = Some(error),

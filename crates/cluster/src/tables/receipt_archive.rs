@@ -3,6 +3,8 @@
 //! A replica that stores a full register also archives its oldest receipt. The transaction that evicts that receipt
 //! has the votes of three replicas that have stored this register, so every majority has the receipt. The register of a
 //! batch of landings is always full, and the next batch evicts all of its receipts.
+//!
+//! The table also has the marks of rejected requests, which their coordinator stores on a majority.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -10,7 +12,7 @@ use std::time::Duration;
 
 use refquorum_replication::{Record, Register};
 use refquorum_storage::StateBatch;
-use refquorum_types::{RefName, RepositoryId};
+use refquorum_types::{ClusterVersion, ObjectFormat, RefName, RepositoryId, RepositoryKey};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -56,6 +58,21 @@ pub(crate) fn build_index_prefix(digest: RequestDigest) -> Vec<u8> {
     [INDEX_PREFIX, &encode_value(&digest)].concat()
 }
 
+/// That of all marks of rejections. No register has this hash.
+const REJECTION_POSITION: ArchivePosition = ArchivePosition { register_hash: u128::MAX, version: 0 };
+
+pub(crate) fn build_rejection_key(digest: RequestDigest) -> Vec<u8> {
+    [REJECTION_POSITION.build_key(), encode_value(&digest)].concat()
+}
+
+pub(crate) fn add_rejection(batch: &mut StateBatch, digest: RequestDigest, context: &NodeContext) {
+    let (oid, time) = (ObjectFormat::Sha1.to_hash_kind().null(), context.estimate_cluster_time());
+    let receipt =
+        Receipt { digest, oid, tree: oid, time, max_parent_time: None, kind: ReceiptKind::Rejection };
+    let observed_at = context.get_running_time();
+    ArchiveEntry { position: REJECTION_POSITION, receipt, observed_at }.add_to_batch(batch, observed_at);
+}
+
 impl ArchiveEntry {
     /// Returns nothing unless `register` is a full register of receipts.
     fn iterate_entries(name: &RefName, register: &Register) -> impl Iterator<Item = Self> {
@@ -67,13 +84,17 @@ impl ArchiveEntry {
     }
 
     /// The index key has the version, because a request can commit again after its receipt has expired.
-    fn build_keys(&self) -> [Vec<u8>; 2] {
+    /// A mark has none, so that no search for a receipt finds it.
+    fn build_keys(&self) -> Vec<Vec<u8>> {
+        if self.receipt.kind == ReceiptKind::Rejection {
+            return vec![build_rejection_key(self.receipt.digest)];
+        }
         let index_key = [&build_index_prefix(self.receipt.digest)[..], &self.position.version.to_be_bytes()];
         let mut entry_key = self.position.build_key();
         if self.receipt.kind != ReceiptKind::Update {
             entry_key.extend(encode_value(&self.receipt.digest));
         }
-        [entry_key, index_key.concat()]
+        vec![entry_key, index_key.concat()]
     }
 
     /// Schedules no collection for the expiry: the first collection after it removes the entry.
@@ -138,7 +159,7 @@ impl DerivedTable for ReceiptTable {
         &self,
         (handle, copies): Snapshots<'_>,
         is_incremental: bool,
-        _: &NodeContext,
+        context: &NodeContext,
     ) -> Vec<RowRange> {
         let local = handle.get_registers();
         let positions = copies.iter().flat_map(|copy| &copy.registers).filter_map(|(name, register)| {
@@ -147,9 +168,12 @@ impl DerivedTable for ReceiptTable {
                 .then(|| ArchiveEntry::iterate_entries(name, register).next())??;
             Some((name, ArchivePosition { version, ..entry.position }))
         });
+        let may_have_rejections = matches!(handle.get_id().key, RepositoryKey::Git { .. })
+            && context.has_prepared_version(ClusterVersion::V8);
         positions
             .collect::<BTreeMap<_, _>>()
             .into_values()
+            .chain(may_have_rejections.then_some(REJECTION_POSITION))
             .map(|position| position.build_range(handle.get_id()))
             .collect()
     }
@@ -158,8 +182,6 @@ impl DerivedTable for ReceiptTable {
 #[cfg(test)]
 mod tests {
     use std::time::{Duration, SystemTime};
-
-    use refquorum_types::ObjectFormat;
 
     use super::*;
     use crate::repository::Repositories;

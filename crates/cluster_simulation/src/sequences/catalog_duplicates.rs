@@ -75,7 +75,7 @@ fn build_name(round: usize, index: usize) -> RepositoryName {
 }
 
 /// Stalls between any two steps of `attempt`, while its node keeps serving the other attempts.
-async fn run_with_stalls<T>(attempt: impl Future<Output = T>) -> T {
+pub(super) async fn run_with_stalls<T>(attempt: impl Future<Output = T>) -> T {
     let (mut attempt, mut stall) = (pin!(attempt), None);
     poll_fn(|context| {
         if stall.is_none() && sample_bool(STALL_PROBABILITY) {

@@ -10,6 +10,7 @@ mod events;
 mod excluded_bundles;
 mod forks;
 mod recovery;
+mod ref_duplicates;
 mod renames;
 mod retention;
 mod revocations;

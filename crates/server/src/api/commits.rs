@@ -216,6 +216,8 @@ async fn apply_request(
         Ok(pins) => pins,
         Err(error) => {
             let Some(digest) = digest else { return Err(error) };
+            let update = RefUpdate { name: name.clone(), old_oid, new_oid: old_oid };
+            Box::pin(repository.prevent_later_attempts(&[update], digest)).await?;
             let receipt = repository.find_any_receipt(name, digest).await?.ok_or(error)?;
             return call.confirm_expiry().await.map(|()| (StatusCode::OK, receipt.oid, receipt.tree));
         }

@@ -3,8 +3,8 @@
 use std::sync::atomic::Ordering;
 
 use foldhash::HashSet;
-use refquorum_replication::{Command, Priority, Registers, UpdateRequest, Value, estimate_size};
-use refquorum_types::{ObjectId, RefName, RefTarget, iterate_ancestors};
+use refquorum_replication::{Command, Priority, Registers, UpdateRequest, estimate_size};
+use refquorum_types::{ObjectId, RefName, iterate_ancestors};
 use tokio::sync::SemaphorePermit;
 use tokio::time::Instant;
 
@@ -75,20 +75,15 @@ impl<'a> Update<'a> {
                 updates.len()
             )));
         }
-        let to_value = |oid: Option<ObjectId>| oid.map(|oid| Value::Object(RefTarget { oid, peeled: None }));
-        let to_command = |update: &RefUpdate| Command {
-            name: update.name.clone(),
-            expected: to_value(update.old_oid),
-            new: to_value(update.new_oid),
-        };
         let commands_size: usize = commands.iter().map(|command| estimate_size(&command.name, None)).sum();
         let mut update = Self {
             repository,
             writer,
             is_atomic,
             results: vec![Ok(()); updates.len() + commands.len()],
-            commands: updates.iter().map(to_command).chain(commands).enumerate().collect(),
+            commands: updates.iter().map(RefUpdate::build_command).chain(commands).enumerate().collect(),
             local_guard: None,
+            key_digest: None,
             unchecked_rejections: Vec::new(),
             size: measure_updates(updates, &repository.handle.get_registers())? + commands_size,
             has_barrier: repository.has_full_barrier,

@@ -7,9 +7,9 @@ use bytes::Bytes;
 use refquorum_replication::{Guard, Rejection, TransactionId, UpdateOutcome};
 use refquorum_types::{ClusterVersion, ObjectId};
 
-use super::Update;
 use super::large_updates::UpdatePermit;
 use super::replicate::StoredPack;
+use super::{RefError, Update};
 use crate::admission::growth::compute_size_threshold;
 use crate::replica_host::intents::Intent;
 use crate::repository::confirmed::{GuardedRequest, GuardedSnapshot};
@@ -48,6 +48,12 @@ impl Update<'_> {
         })
     }
 
+    /// Call it after the snapshot of a transaction.
+    pub(super) async fn has_rejected_key(&self) -> Result<bool> {
+        let Some(digest) = self.key_digest else { return Ok(false) };
+        self.repository.has_rejected_attempt(digest).await
+    }
+
     pub(super) async fn commit_commands(&mut self, confirmed: &ConfirmedRepository) -> Result<()> {
         let (context, mut superseded_count) = (&confirmed.repositories.context, 0);
         if self.commands.is_empty() {
@@ -68,6 +74,10 @@ impl Update<'_> {
             if !self.satisfies_local_guard(&snapshot) {
                 self.reject_commands(vec![(self.commands.len() - 1, Rejection::Stale { actual: None })]);
                 continue;
+            }
+            if self.has_rejected_key().await? {
+                self.fail_commands(vec![(0, RefError::RejectedKey)]);
+                break;
             }
             self.check_rejected_push().await?;
             self.check_resent_push(snapshot.get_registers()).await?;

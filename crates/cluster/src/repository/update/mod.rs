@@ -32,7 +32,7 @@ use std::sync::Arc;
 use refquorum_git::{Error as GitError, ObjectKind, PackData, ShortagePolicy};
 use refquorum_replication::{Command, Guard, ReadError, Rejection, Selector, Value};
 use refquorum_storage::Pin;
-use refquorum_types::{Actor, ObjectId, RefName};
+use refquorum_types::{Actor, ObjectId, RefName, RefTarget};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
@@ -102,6 +102,13 @@ pub struct RefUpdate {
     pub new_oid: Option<ObjectId>,
 }
 
+impl RefUpdate {
+    pub(super) fn build_command(&self) -> Command {
+        let to_value = |oid: Option<ObjectId>| oid.map(|oid| Value::Object(RefTarget { oid, peeled: None }));
+        Command { name: self.name.clone(), expected: to_value(self.old_oid), new: to_value(self.new_oid) }
+    }
+}
+
 /// Why one update was rejected. It did not happen and never will.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RefError {
@@ -128,6 +135,8 @@ pub enum RefError {
          (max_scope_percent); delete some refs or let receipts expire"
     )]
     ScopeFull { max_size: usize },
+    #[error("an earlier attempt with this idempotency key was rejected, which is final; use a new key")]
+    RejectedKey,
     #[error("the request updates this ref more than once")]
     Duplicate,
     #[error("atomic update failed for another ref")]
@@ -148,6 +157,8 @@ struct Update<'a> {
     commands: Vec<(usize, Command)>,
     /// See [`Repository::update_refs_and_registers`].
     local_guard: Option<Guard>,
+    /// See [`Repository::update_keyed_refs`].
+    key_digest: Option<RequestDigest>,
     /// The commands of a push that have failed a check, until [`Self::check_rejected_push`].
     unchecked_rejections: Vec<(usize, Command)>,
     /// The size of the transaction, which includes the registers in the directories of its names.
@@ -192,6 +203,31 @@ impl Repository {
         self.repositories.context.check_load()?;
         let mut update = Update::new(self, writer, updates, commands, is_atomic)?;
         update.local_guard = local_guard;
+        self.run_update(update, updates, pack).await
+    }
+
+    /// Like [`Self::update_refs_and_registers`], but fails if an attempt with `digest` may have been rejected.
+    pub(super) async fn update_keyed_refs(
+        &self,
+        writer: &Writer,
+        updates: &[RefUpdate],
+        commands: Vec<Command>,
+        local_guard: Guard,
+        digest: RequestDigest,
+        pack: Option<PackData>,
+    ) -> Result<Vec<Result<(), RefError>>> {
+        self.repositories.context.check_load()?;
+        let mut update = Update::new(self, writer, updates, commands, true)?;
+        (update.local_guard, update.key_digest) = (Some(local_guard), Some(digest));
+        self.run_update(update, updates, pack).await
+    }
+
+    async fn run_update(
+        &self,
+        mut update: Update<'_>,
+        updates: &[RefUpdate],
+        pack: Option<PackData>,
+    ) -> Result<Vec<Result<(), RefError>>> {
         match update.run_stages(pack).await {
             Err(Error::NoQuorum(_)) if self.has_left_seat() => return Err(Error::Moved),
             Err(Error::Git(_)) if self.handle.transfer.gate.is_deleted() => return Err(Error::Moved),

@@ -44,6 +44,8 @@ pub(crate) enum ReceiptKind {
     /// A landing without an idempotency key.
     Landing,
     KeyedLanding,
+    /// Only in the archive, as the mark of a rejected request. Needs cluster version 8.
+    Rejection,
 }
 
 /// Records that a request has moved a ref to the commit `oid`. For a ref transaction, `oid` and `tree` are null. For

@@ -1,0 +1,74 @@
+//! The rejection of a keyed ref transaction or commit is final. A later attempt stands for a delayed one.
+
+use serde_json::{Value, json};
+
+use crate::harness::*;
+use crate::idempotency::send_keyed;
+
+const BRANCH: &str = "refs/heads/work";
+
+fn send_update(remote: &Remote, node_name: &str, key: &str, (name, old_oid, new_oid): RefUpdate) -> Response {
+    let body = json!({"updates": [{"name": name, "old_oid": old_oid, "new_oid": new_oid}]});
+    send_keyed(remote, node_name, key, "POST", "/ref-transactions", &body)
+}
+
+#[track_caller]
+fn assert_rejected_key(response: Response) {
+    assert_contains(&response.expect_status(422).text, "use a new key");
+}
+
+#[test]
+fn stale_request_has_no_effect_once_the_ref_has_its_old_value() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    let oid = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "file"));
+    let (deletion, commit) = ((BRANCH, Some(&*oid), None), build_file_commit(BRANCH, Some(&oid), "other"));
+    let send_commit = |node_name, key| send_keyed(&remote, node_name, key, "POST", "/commits", &commit);
+    for node_name in [EAST_1, WEST_1] {
+        assert_eq!(send_update(&remote, node_name, "key", deletion).expect_error(409), "stale_ref");
+        assert_eq!(send_commit(node_name, "key").expect_error(409), "stale_ref");
+    }
+    remote.update_refs(EAST_1, &[(BRANCH, None, Some(&oid))]).expect_status(200);
+    for node_name in [EAST_1, FAR_1] {
+        assert_rejected_key(send_update(&remote, node_name, "key", deletion));
+        assert_rejected_key(send_commit(node_name, "key"));
+    }
+    assert_eq!(remote.read_ref(WEST_1, BRANCH), Some(oid.clone()));
+    for _ in 0..2 {
+        send_update(&remote, WEST_1, "new-key", deletion).expect_status(200);
+    }
+}
+
+#[test]
+fn request_has_no_effect_once_its_missing_object_is_stored() {
+    let (cluster, local) = (TestCluster::get_shared(), GitRepository::create_empty());
+    let (remote, oid) = (cluster.create_remote(), local.commit_file("file", "base"));
+    let (creation, mut commit) = ((BRANCH, None, Some(&*oid)), build_file_commit(BRANCH, None, "other"));
+    commit["parent_oid"] = Value::from(&*oid);
+    let send_commit = || send_keyed(&remote, WEST_1, "key", "POST", "/commits", &commit);
+    assert_eq!(send_update(&remote, EAST_1, "key", creation).expect_error(422), "missing_object");
+    send_commit().expect_status(422);
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    assert_rejected_key(send_update(&remote, EAST_1, "key", creation));
+    assert_rejected_key(send_commit());
+    assert_eq!(remote.read_ref(WEST_1, BRANCH), None);
+}
+
+#[test]
+fn rejection_survives_a_seat_copy_and_the_loss_of_two_replicas() {
+    let cluster = TestCluster::start_private(&["--set=group_count=4"]);
+    let remote = cluster.create_remote();
+    let oid = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "file"));
+    let deletion = (BRANCH, Some(&*oid), None);
+    cluster.kill_nodes(&[WEST_2, FAR_1]);
+    send_update(&remote, EAST_1, "key", deletion).expect_status(409);
+    cluster.restart_nodes(&[WEST_2, FAR_1]);
+    cluster.wait_until_settled(EAST_1);
+    cluster.erase_nodes(&[WEST_1]);
+    cluster.restart_nodes(&[WEST_1]);
+    cluster.wait_until_settled(WEST_1);
+    remote.update_refs(EAST_1, &[(BRANCH, None, Some(&oid))]).expect_status(200);
+    remote.wait_until_converged(EAST_1);
+    cluster.kill_nodes(&[EAST_1, EAST_2]);
+    assert_rejected_key(send_update(&remote, WEST_2, "key", deletion));
+}
