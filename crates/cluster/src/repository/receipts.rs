@@ -12,10 +12,10 @@ use refquorum_types::{ClusterVersion, RefName};
 
 use crate::encoding::{decode_for_update, encode_value};
 use crate::tables::registers::receipts::{
-    MAX_RECEIPTS_PER_REF, RECEIPT_PREFIX, Receipt, ReceiptKind, RequestDigest, decode_receipts,
-    list_next_evictions,
+    MAX_RECEIPTS_PER_REF, RECEIPT_PREFIX, Receipt, ReceiptKind, RequestDigest, convert_to_unix_seconds,
+    decode_receipts, list_next_evictions,
 };
-use crate::{RefError, RefUpdate, Repository, Result, Writer};
+use crate::{Error, RefError, RefUpdate, Repository, Result, Writer};
 
 /// The creation of a register deletes the expired ones among this many others, in round-robin order, which
 /// bounds the number of registers without a background task.
@@ -31,7 +31,7 @@ pub(super) fn build_register_name(ref_name: &RefName) -> RefName {
     RefName::from_trusted(&(build_register_prefix(ref_name.as_str()) + ":"))
 }
 
-/// Returns the name under which version 0.1.0 stored the receipts. That register is only read and deleted.
+/// Returns the name under which version 0.1.0 stored the receipts. That register never changes until its deletion.
 fn build_hashed_name(ref_name: &RefName) -> RefName {
     RequestDigest::from_bytes(ref_name.as_str().as_bytes()).build_register_name()
 }
@@ -44,6 +44,42 @@ fn find_receipt(registers: &Registers, ref_name: &RefName, digest: RequestDigest
         .into_iter()
         .flatten()
         .find(|receipt| receipt.digest == digest && receipt.is_valid_for(ref_name)))
+}
+
+/// Returns the receipts in `value` if a release that may have had no archive has filled it, and the evicted ones may be valid.
+fn decode_unarchived_register(value: Option<&Value>, now: SystemTime) -> Result<Option<Vec<Receipt>>> {
+    let receipts = decode_receipts(value)?;
+    let has_valid_evictions =
+        receipts.get(MAX_RECEIPTS_PER_REF - 1).is_some_and(|oldest| !oldest.is_expired(now));
+    Ok((has_valid_evictions && receipts[0].max_parent_time.is_none()).then_some(receipts))
+}
+
+/// Fails if a commit to `update.name` may be the duplicate of one whose receipt a release before 0.4.0 has discarded. Such a
+/// request precedes all of that release's remaining receipts, and so does its parent.
+fn check_discarded_receipts(
+    registers: &Registers,
+    update: &RefUpdate,
+    parent_time: i64,
+    now: SystemTime,
+) -> Result<()> {
+    let values = [build_register_name(&update.name), build_hashed_name(&update.name)]
+        .map(|name| registers.get_value(name.as_str()));
+    for value in values {
+        if let Some(receipts) = decode_unarchived_register(value, now)?
+            && parent_time <= convert_to_unix_seconds(receipts[MAX_RECEIPTS_PER_REF - 1].time)
+            && !decode_receipts(values[0])?
+                .iter()
+                .chain(&receipts)
+                .any(|other| Some(other.oid) == update.old_oid)
+        {
+            return Err(Error::OutcomeUnknown(format!(
+                "an earlier release has discarded receipts of {} within the last 24 hours, and this request may repeat one \
+                 of them; read the history of the ref, and send the commit without a key if it is still needed",
+                update.name
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Returns the deletion of the register `name`, if it holds receipts that have all expired at `now`.
@@ -180,8 +216,11 @@ impl Repository {
                 self.read_refs([]).await?;
                 return Ok(Ok(Some(earlier)));
             }
+            if commit.is_some() {
+                check_discarded_receipts(&registers, update, parent_time, time)?;
+            }
             if let Some((index, error)) = &rejection {
-                if is_final || !error.depends_on_state() {
+                if is_final || !error.needs_mark() {
                     return Ok(Err((*index, error.clone())));
                 }
                 Box::pin(self.prevent_later_attempts(updates, digest)).await?;
@@ -190,9 +229,15 @@ impl Repository {
             }
             let expected = registers.get_value(name.as_str());
             let mut commands = self.sweep_receipts(&registers, &name).await?;
+            let hashed_name = build_hashed_name(&update.name);
+            // `check_discarded_receipts` needs this value until it expires.
+            if registers.get_value(hashed_name.as_str()).is_none()
+                && decode_unarchived_register(expected, time)?.is_some()
+            {
+                commands.push(Command { name: hashed_name.clone(), expected: None, new: expected.cloned() });
+            }
             commands.push(build_command(&name, expected, receipt, now)?);
             // A lagging replica may receive the hashed register only when the update makes it catch up.
-            let hashed_name = build_hashed_name(&update.name);
             let guard =
                 Guard { expected: registers.get_value(hashed_name.as_str()).cloned(), name: hashed_name };
             let pack = commit.as_ref().map(|commit| PackData::Memory(commit.pack.clone()));
@@ -212,12 +257,12 @@ mod tests {
     use std::collections::BTreeMap;
     use std::time::{Duration, UNIX_EPOCH};
 
-    use refquorum_git::{ObjectKind, hash_object};
+    use refquorum_git::{ObjectKind, PackWriter, hash_object};
     use refquorum_types::{ObjectFormat, RepositoryName};
 
     use super::*;
     use crate::tables::registers::receipts::RECEIPT_RETENTION;
-    use crate::test_node::TestNode;
+    use crate::test_node::{TestNode, push_blob_to_ref};
     use crate::{Credential, RepositorySettings};
 
     /// Returns false for a duplicate.
@@ -366,6 +411,54 @@ mod tests {
             run_command(&repository, &TestNode::build_writer(), command, None).await.unwrap();
             let receipt = repository.find_local_receipt(&name, RequestDigest::from_bytes(b"")).unwrap();
             assert_eq!(receipt.is_some(), expected, "name={name}");
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn refuses_a_commit_whose_receipt_an_earlier_release_may_have_discarded() {
+        let nodes = TestNode::start_cluster().await;
+        let (repository, writer) = (create_repository(&nodes[0]).await, TestNode::build_writer());
+        let now = SystemTime::now();
+        for (index, (build_name, receipt_count, time, is_refused)) in [
+            (build_hashed_name as fn(&RefName) -> RefName, MAX_RECEIPTS_PER_REF, now, true),
+            (build_register_name, MAX_RECEIPTS_PER_REF, now, true),
+            (build_register_name, MAX_RECEIPTS_PER_REF - 1, now, false),
+            (build_register_name, MAX_RECEIPTS_PER_REF, now - 2 * RECEIPT_RETENTION, false),
+        ]
+        .into_iter()
+        .enumerate()
+        {
+            let name = RefName::from_trusted(&format!("refs/tags/{index}"));
+            let oid = push_blob_to_ref(&repository, name.clone(), 10).await.unwrap();
+            let mut command = build_creation(build_name(&name), 1, time);
+            let receipts = decode_receipts(command.new.as_ref()).unwrap().repeat(receipt_count);
+            command.new = Some(Value::Data(encode_value(&receipts).into()));
+            run_command(&repository, &writer, command, None).await.unwrap();
+            let run_update = async |key: usize, old_oid, new_oid, commit| {
+                let (update, digest) = (
+                    RefUpdate { name: name.clone(), old_oid, new_oid },
+                    RequestDigest::from_bytes(&[index as u8, key as u8]),
+                );
+                repository.update_refs_once(&writer, &[update], commit, digest).await
+            };
+            // These evict all receipts of the earlier release, and the last one deletes the ref.
+            for key in 0..=MAX_RECEIPTS_PER_REF {
+                let new_oid = Some(oid).filter(|_| key < MAX_RECEIPTS_PER_REF);
+                assert_eq!(run_update(key, Some(oid), new_oid, None).await.unwrap(), Ok(None));
+            }
+            let pack = PackWriter::new(ObjectFormat::Sha1).finish_pack().unwrap();
+            let build_commit =
+                |parent_time| Some(BuiltCommit { oid, tree: oid, parent_time, pack: pack.clone().into() });
+            let result = run_update(100, None, Some(oid), build_commit(0)).await;
+            assert_eq!(
+                matches!(result, Err(Error::OutcomeUnknown(_))),
+                is_refused,
+                "index={index}, result={result:?}"
+            );
+            if is_refused {
+                let commit = build_commit(convert_to_unix_seconds(now) + 1);
+                assert_eq!(run_update(101, None, Some(oid), commit).await.unwrap(), Ok(None));
+            }
         }
     }
 

@@ -57,15 +57,13 @@ impl Rpc for ExchangeRejection {
 }
 
 impl RefError {
-    /// Returns whether the error must be made final. The others concern the rights of one attempt, or fail every attempt.
-    pub(super) fn depends_on_state(&self) -> bool {
-        !matches!(
+    /// Returns whether the error must be made final. A write rule or a size limit concerns only one attempt, because it
+    /// also prevents the rewrite of a register. The remaining errors fail every attempt.
+    pub(super) fn needs_mark(&self) -> bool {
+        use RefError::*;
+        matches!(
             self,
-            Self::Protected { .. }
-                | Self::ReadOnly
-                | Self::UnclonableName { .. }
-                | Self::NotCommit { .. }
-                | Self::Duplicate
+            Stale { .. } | NameConflict { .. } | MissingObject { .. } | DeletesDefaultBranch | RejectedKey
         )
     }
 }

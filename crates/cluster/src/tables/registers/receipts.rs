@@ -90,7 +90,7 @@ impl Receipt {
     }
 }
 
-fn convert_to_unix_seconds(time: SystemTime) -> i64 {
+pub(crate) fn convert_to_unix_seconds(time: SystemTime) -> i64 {
     time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs().cast_signed()
 }
 
