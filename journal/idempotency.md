@@ -17,8 +17,8 @@ The sizes are computed, not measured.
 | A fixed number of registers, by the hash of the key | Unrelated refs conflict, and a register grows with the repository's rate. |
 | Chosen: one register per ref with its 32 newest receipts | About 70 bytes per receipt, so at most 2.3 KB per ref and per keyed commit. The window is bounded by a count as well as a time. |
 
-The register is written in the ref's transaction, so the ordinary protocol serializes duplicates, and the first attempt needs
-no further round trip. It is under `refs/`, so that the repository's root register guards and deletes it.
+The register is written in the ref's transaction, so the ordinary protocol serializes duplicates. A
+[rejection](bugs/b452-rejected-keyed-deletion.md) is stored outside the registers. It is under `refs/`, so that the repository's root register guards and deletes it.
 
 A register outlives its ref, because a deletion is one way to return to `old_oid`. The transaction that creates a register
 deletes the expired ones among eight others, which a cursor per replica selects in round-robin order.

@@ -9,6 +9,7 @@
 - **Given up:** After the page `b, c` and a rename of `d` to `a`, the next page can show `a`, which is unsorted; `d`, which is older than an acknowledged rename; neither; or an error, which renames could repeat for ever. Each breaks a promise, and `renamed=true` remedies the omission.
 - **Failed attempt, built and run:** The last page appended the renamed repositories whose names precede its cursor. The script passed, but a listing without any concurrent rename returned `a, b, c, a`, because a cursor does not show when its listing began. A cursor with that time would still give unsorted pages, would depend on clocks, and needs a scan of all ids for each listing of several pages.
 - **Failed attempt:** Repeating until a round is provably complete refused every listing beside a client that created repositories under temporary names. A reviewer (a model) found that.
+- **Rejected option, not built:** A cursor with its start position, and the renamed repositories in another field of the last page. A client that reads only `repositories` would still miss them, and any other can use `renamed=true`.
 - **Not chosen:** Following the root alone misses a rename that has already removed the old entry.
 - **Cost:** A page with a name whose entry was ever replaced takes two rounds. A creation under a name that a twice-renamed repository has left rewrites that repository's root, so it needs that majority too.
 - **Test:** `outcomes::lists_a_repository_once_during_its_renames`, `outcomes::lists_beside_creations_under_temporary_names`.

@@ -9,5 +9,6 @@
   and in the third, on a quiet host, the median near lookup took 230 ms. That is worse than the bug, so the attempt was undone.
 - **No narrower rule:** Agents read and write with one token. libcurl sends no `User-Agent` by default, so it cannot be recognized. Refusing or dropping a write on a reused connection fails the valid writes of other clients.
   An interim response before the commit may be lost with the final one. The repeated request has the same bytes as another client's competing one, whose stale `old_oid` must be rejected.
+- **Rejected option, not built:** An implicit receipt by token and body, with 504 for an equal request. A push can use that (B456), because an advertisement shows that a repetition is new, but nothing precedes a JSON write. So a client could not repeat a change after a reset, and of two workers with one token that create the same ref, the loser would get 504 instead of 409.
 - **What protects users:** `CURLOPT_FRESH_CONNECT`, an idempotency key for commits, or the shipped HAProxy file (B137). Git is not affected (B136).
 - **Test:** `tests/known_bugs/run B149`.

@@ -1,7 +1,9 @@
-# B609: the loser of a race with one token gets an unknown outcome (open)
+# B609: the loser of a race with one token got an unknown outcome
 
-- **Finder:** an independent tester (a model), who reviewed the fix of B456. Release 0.7.0 answers `stale`.
-- **Symptom:** Two Git processes with one token push the same change. The second gets no report.
-- **Cause:** Its bytes equal those of a resent push, whose rejection would be a wrong answer.
-- **Attempt:** At first, the push's other refs committed too. The check now precedes them, so the push has no effect. The outcome stays unknown, because Git echoes nothing of its advertisement. The fix of B456 is kept, because a false rejection is worse.
-- **Test:** `tests/known_bugs/run B609`.
+- **Status:** fixed unless both pushes have the same commands. The fix of B456 caused it, and release 0.7.0 answers `stale`.
+- **Finder:** an independent tester (a model), who reviewed the fix of B456.
+- **Symptom:** Two Git processes with one token pushed the same change. The second got no report, also for its other refs.
+- **Cause:** Any equal change of the token counted as an earlier copy, even that of another push or of a JSON request.
+- **Fix:** The history has a digest of all commands of a push, and only an equal digest counts. A token with `single_connection` is exempt, because its resend never reaches the check.
+- **Limit:** The loser of two identical pushes has the bytes of a resent one, whose rejection would be a wrong answer, and `ok` would be wrong for the loser. Its outcome stays unknown, and it has no effect.
+- **Tests:** `resent_pushes::rejects_the_loser_of_a_race_whose_winner_has_the_same_token_and_change`. The limit has an expected failure.

@@ -22,20 +22,20 @@ fn build_update(name: String, old_oid: Option<ObjectId>, new_oid: Option<ObjectI
     RefUpdate { name: RefName::from_trusted(&format!("refs/duplicates/{name}")), old_oid, new_oid }
 }
 
-/// Returns whether the request has committed, or `None` for a refusal or an unknown outcome.
+/// Returns whether the request has committed. An error is a refusal or an unknown outcome.
 async fn execute_attempt(
     cluster: Arc<Cluster>,
     name: RepositoryName,
     index: usize,
     oid: ObjectId,
-) -> Option<bool> {
+) -> refquorum_cluster::Result<bool> {
     // The second ref shows the effect.
     let updates = [format!("{index}-contended"), format!("{index}-effect")]
         .map(|name| build_update(name, None, Some(oid)));
     let (writer, digest) =
         (Writer::new(Credential::for_node(), None), RequestDigest::from_bytes(&index.to_le_bytes()));
-    let repository = cluster.repositories.open_repository(&name, 0).await.ok()?;
-    Some(repository.update_refs_once(&writer, &updates, None, digest).await.ok()?.is_ok())
+    let repository = cluster.repositories.open_repository(&name, 0).await?;
+    Ok(repository.update_refs_once(&writer, &updates, None, digest).await?.is_ok())
 }
 
 impl Simulation {
