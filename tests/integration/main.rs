@@ -36,6 +36,7 @@ mod failures;
 mod fetch;
 mod follow_tags;
 mod forks;
+mod former_owners;
 mod git_differential;
 mod git_limits;
 mod git_messages;

@@ -13,6 +13,7 @@ use refquorum_transport::Body;
 use refquorum_types::RepositoryName;
 
 use crate::access::check_admin_route;
+use crate::api::former_owners::find_former_result;
 use crate::api::merges::create_merge;
 use crate::api::{
     archive, audit, cluster, commits, comparison, contents, divergences, events, files, load, log, openapi,
@@ -355,8 +356,16 @@ async fn serve_repository_route(
         Err(Error::Cluster(error)) if route == RepositoryRoute::ListReplicas && call.claims.is_admin() => {
             return Box::pin(repositories::list_unopened_replicas(call, name, error)).await;
         }
+        Err(error @ Error::Cluster(ClusterError::RepositoryNotFound(_))) => {
+            return Box::pin(find_former_result(call, name, route, None)).await?.ok_or(error);
+        }
         batch => batch?,
     };
+    if !is_read
+        && let Some(response) = Box::pin(find_former_result(call, name, route, Some(repository))).await?
+    {
+        return Ok(response);
+    }
     let result = match route {
         RepositoryRoute::ReadRef { name } => refs::read_ref(call, repository, name).await,
         RepositoryRoute::UploadPack => fetch::serve_upload_pack(call, repository).await,

@@ -112,7 +112,7 @@ pub(crate) async fn convert_refusal(
 
 impl Call<'_> {
     /// Returns `None` for a request without the header.
-    async fn compute_digest(&self) -> Result<Option<RequestDigest>> {
+    pub async fn compute_digest(&self) -> Result<Option<RequestDigest>> {
         let keys: Vec<_> = self.head.headers.get_all(IDEMPOTENCY_KEY_HEADER).iter().collect();
         let key = match keys[..] {
             [] => return Ok(None),

@@ -18,6 +18,10 @@ pub(super) fn is_landing_register(name: &RefName) -> bool {
     name.as_str().ends_with(REGISTER_SUFFIX)
 }
 
+pub(super) fn build_landing_register_name(branch: &RefName) -> RefName {
+    RefName::from_trusted(&(build_register_prefix(branch.as_str()) + REGISTER_SUFFIX))
+}
+
 /// A branch and its register of receipts, in one snapshot.
 pub(crate) struct BranchState {
     pub tip: Option<ObjectId>,
@@ -34,8 +38,7 @@ impl BranchState {
 
 impl Repository {
     pub(crate) async fn read_branch_state(&self, branch: &RefName) -> Result<BranchState> {
-        let register_name =
-            RefName::from_trusted(&(build_register_prefix(branch.as_str()) + REGISTER_SUFFIX));
+        let register_name = build_landing_register_name(branch);
         let selectors = [branch.clone(), register_name.clone()].map(Selector::Name);
         let snapshot = self.read_for_write(selectors.into(), self.get_read_options()).await?;
         let register_value = snapshot.0.get_value(register_name.as_str()).cloned();

@@ -31,6 +31,7 @@ use refquorum_types::{RepositoryId, RepositoryName};
 use self::catalog::NameCache;
 pub use self::catalog::forks::ForkSource;
 pub use self::catalog::forks::erasure::{RelativeNames, Relatives, Serial};
+pub use self::catalog::receipt_owners::ReceiptOwner;
 pub use self::catalog::receipts::CatalogRequest;
 pub use self::catalog::renamed::RenamedPage;
 pub use self::catalog::{PurgeScope, RepositorySettings};
@@ -60,6 +61,7 @@ pub struct Repositories {
     pub(crate) intents: Arc<Intents>,
     pub(crate) collector: Arc<Collector>,
     names: NameCache,
+    former_owners: catalog::receipt_owners::FormerOwnerCache,
     signed_receipt_lock: tokio::sync::Mutex<()>,
     advertisement_times: update::resent_pushes::AdvertisementTimes,
     clone_tips: CloneTips,
@@ -121,6 +123,7 @@ impl Repositories {
             intents: Arc::new(Intents::new(replicas.clone())),
             collector: Arc::new(Collector::new(replicas.clone())),
             names: NameCache::default(),
+            former_owners: Default::default(),
             large_update_bytes: tokio::sync::Semaphore::new(update::MAX_LARGE_SIZE_IN_FLIGHT),
             observed_locks: update::ObservedLocks::default(),
             signed_receipt_lock: tokio::sync::Mutex::default(),

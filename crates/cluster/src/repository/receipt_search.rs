@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use futures_util::StreamExt;
-use refquorum_types::{ClusterVersion, NodeId, QUORUM_SIZE, RepositoryId};
+use refquorum_types::{ClusterVersion, GroupId, NodeId, QUORUM_SIZE, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use super::Repositories;
@@ -99,31 +99,45 @@ impl Repository {
     pub(crate) async fn find_archived_receipt(&self, digest: RequestDigest) -> Result<Option<Receipt>> {
         let receipts = match self.repositories.context.has_version(ClusterVersion::V7) {
             true => self.find_archived_receipts(vec![digest]).await?,
-            false => self.search_majority(FindReceipt { repository: self.handle.id.clone(), digest }).await?,
+            false => {
+                let request = FindReceipt { repository: self.handle.id.clone(), digest };
+                self.repositories.search_majority(self.handle.id.group, request).await?
+            }
         };
         Ok(receipts.first().copied())
     }
 
     /// Like [`Self::find_archived_receipt`], for each of `digests`. The newest receipt of a digest precedes its others.
     pub(crate) async fn find_archived_receipts(&self, digests: Vec<RequestDigest>) -> Result<Vec<Receipt>> {
-        let request = FindReceipts { repository: self.handle.id.clone(), digests };
-        match self.repositories.context.has_version(ClusterVersion::V8) {
-            true => self.search_majority(FindVersionedReceipts(request)).await,
-            false => self.search_majority(request).await,
+        self.repositories.search_archives(&self.handle.id, digests).await
+    }
+}
+
+impl Repositories {
+    /// Like [`Repository::find_archived_receipts`], but this node needs no replica of `repository`.
+    pub(super) async fn search_archives(
+        self: &Arc<Self>,
+        repository: &RepositoryId,
+        digests: Vec<RequestDigest>,
+    ) -> Result<Vec<Receipt>> {
+        let request = FindReceipts { repository: repository.clone(), digests };
+        match self.context.has_version(ClusterVersion::V8) {
+            true => self.search_majority(repository.group, FindVersionedReceipts(request)).await,
+            false => self.search_majority(repository.group, request).await,
         }
     }
 
     /// Returns the receipts in the responses of a majority, newest first. Their times order those without a version.
-    async fn search_majority<R>(&self, request: R) -> Result<Vec<Receipt>>
+    async fn search_majority<R>(self: &Arc<Self>, group: GroupId, request: R) -> Result<Vec<Receipt>>
     where
         R: Rpc<Service = Repositories, Response: IntoIterator<Item: Into<VersionedReceipt>>> + Clone + Sync,
     {
-        let (repositories, mut receipts) = (&self.repositories, Vec::<VersionedReceipt>::new());
-        let mut responses = std::pin::pin!(repositories.call_all_voters(self.handle.id.group, request));
+        let mut receipts = Vec::<VersionedReceipt>::new();
+        let mut responses = std::pin::pin!(self.call_all_voters(group, request));
         for _ in 0..QUORUM_SIZE {
             let response = responses.next().await.ok_or_else(|| {
                 let cause = format!("fewer than {QUORUM_SIZE} replicas searched their receipts");
-                repositories.context.build_no_quorum_error(cause)
+                self.context.build_no_quorum_error(cause)
             })?;
             receipts.extend(response.into_iter().map(Into::into));
         }

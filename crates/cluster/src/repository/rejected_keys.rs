@@ -115,3 +115,27 @@ impl Repository {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use refquorum_types::RefName;
+
+    use super::*;
+    use crate::test_node::TestNode;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn rewrites_the_receipts_only_if_an_earlier_snapshot_can_still_commit() {
+        let nodes = TestNode::start_cluster().await;
+        let repository = &TestNode::create_repository(&nodes).await[0];
+        let (name, digest) = (RefName::from_trusted("refs/heads/a"), RequestDigest::from_bytes(b""));
+        let get_version =
+            || repository.handle.get_registers().get_version(build_register_name(&name).as_str());
+        let stale_oid = repository.get_object_format().to_hash_kind().null();
+        for (old_oid, expected) in [(Some(stale_oid), false), (None, true)] {
+            let (version, update) = (get_version(), RefUpdate { name: name.clone(), old_oid, new_oid: None });
+            repository.prevent_later_attempts(&[update], digest).await.unwrap();
+            assert_eq!(get_version() > version, expected, "old_oid={old_oid:?}");
+            assert!(repository.has_rejected_attempt(digest).await.unwrap());
+        }
+    }
+}

@@ -14,6 +14,7 @@ pub(crate) mod divergences;
 pub(crate) mod events;
 pub(crate) mod files;
 mod forks;
+pub(crate) mod former_owners;
 mod json_object;
 pub(crate) mod load;
 pub(crate) mod log;

@@ -12,6 +12,7 @@ pub(crate) mod name_check;
 pub(crate) mod name_repair;
 pub(crate) mod nameless;
 mod purged_ids;
+pub(super) mod receipt_owners;
 pub(super) mod receipts;
 mod rejections;
 pub(crate) mod renamed;
