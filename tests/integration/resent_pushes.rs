@@ -83,7 +83,7 @@ fn finds_a_push_behind_many_later_changes() {
     fixture.update_ref(FIRST_BRANCH, None, base);
     let updates = [(FIRST_BRANCH, base, oid)];
     assert_contains(&fixture.send_push(EAST_1, &updates), &format!("ok {FIRST_BRANCH}"));
-    for _ in 0..35 {
+    for _ in 0..100 {
         fixture.update_ref(FIRST_BRANCH, oid, other);
         fixture.update_ref(FIRST_BRANCH, other, oid);
     }

@@ -1,9 +1,9 @@
-"""A keyed commit from before the upgrade to 0.4.0 commits again, if its receipt was evicted.
+"""The duplicate of a keyed commit from before the upgrade to 0.4.0 does not get its result, if its receipt was evicted.
 
 Trigger: release 0.1.0 creates a branch with a keyed commit, adds 32 further keyed commits, and deletes the branch. After the
 upgrade, the client repeats the first request.
 Expected: 200 with the oid of the first commit.
-Actual: 201, and the branch exists again.
+Actual: 504, without an effect.
 With --control there are 31 further commits, so the receipt is not evicted.
 """
 
