@@ -15,6 +15,7 @@ mod reads;
 mod receipt_expiry;
 pub(crate) mod receipt_search;
 pub(crate) mod receipts;
+mod rejected_keys;
 mod signed_requests;
 mod snapshot;
 mod transfer;
@@ -30,6 +31,7 @@ use refquorum_types::{RepositoryId, RepositoryName};
 use self::catalog::NameCache;
 pub use self::catalog::forks::ForkSource;
 pub use self::catalog::forks::erasure::{RelativeNames, Relatives, Serial};
+pub use self::catalog::receipt_owners::ReceiptOwner;
 pub use self::catalog::receipts::CatalogRequest;
 pub use self::catalog::renamed::RenamedPage;
 pub use self::catalog::{PurgeScope, RepositorySettings};
@@ -59,6 +61,7 @@ pub struct Repositories {
     pub(crate) intents: Arc<Intents>,
     pub(crate) collector: Arc<Collector>,
     names: NameCache,
+    former_owners: catalog::receipt_owners::FormerOwnerCache,
     signed_receipt_lock: tokio::sync::Mutex<()>,
     advertisement_times: update::resent_pushes::AdvertisementTimes,
     clone_tips: CloneTips,
@@ -96,6 +99,7 @@ impl Service for Repositories {
         router.add_rpc::<signed_requests::SwapSignedReceipt>(self);
         router.add_rpc::<inspection::InspectReplica>(self);
         router.add_rpc::<listing::ListNames>(self);
+        router.add_rpc::<rejected_keys::ExchangeRejection>(self);
         router.add_rpc::<receipt_search::FindReceipt>(self);
         router.add_rpc::<receipt_search::FindReceipts>(self);
         router.add_rpc::<receipt_search::FindVersionedReceipts>(self);
@@ -107,7 +111,7 @@ impl Service for Repositories {
         router.add_rpc::<history::FindObjects>(self);
         router.add_rpc::<history::ListEntries>(self);
         router.add_rpc::<history::ReadDurably>(self);
-        router.add_rpc::<update::resent_pushes::FindAdvertisement>(self);
+        router.add_rpc::<update::resent_pushes::SearchPush>(self);
     }
 }
 
@@ -119,6 +123,7 @@ impl Repositories {
             intents: Arc::new(Intents::new(replicas.clone())),
             collector: Arc::new(Collector::new(replicas.clone())),
             names: NameCache::default(),
+            former_owners: Default::default(),
             large_update_bytes: tokio::sync::Semaphore::new(update::MAX_LARGE_SIZE_IN_FLIGHT),
             observed_locks: update::ObservedLocks::default(),
             signed_receipt_lock: tokio::sync::Mutex::default(),

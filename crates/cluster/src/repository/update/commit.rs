@@ -7,9 +7,9 @@ use bytes::Bytes;
 use refquorum_replication::{Guard, Rejection, TransactionId, UpdateOutcome};
 use refquorum_types::{ClusterVersion, ObjectId};
 
-use super::Update;
 use super::large_updates::UpdatePermit;
 use super::replicate::StoredPack;
+use super::{RefError, Update};
 use crate::admission::growth::compute_size_threshold;
 use crate::replica_host::intents::Intent;
 use crate::repository::confirmed::{GuardedRequest, GuardedSnapshot};
@@ -48,6 +48,12 @@ impl Update<'_> {
         })
     }
 
+    /// Call it after the snapshot of a transaction.
+    pub(super) async fn has_rejected_key(&self) -> Result<bool> {
+        let Some(digest) = self.key_digest else { return Ok(false) };
+        self.repository.has_rejected_attempt(digest).await
+    }
+
     pub(super) async fn commit_commands(&mut self, confirmed: &ConfirmedRepository) -> Result<()> {
         let (context, mut superseded_count) = (&confirmed.repositories.context, 0);
         if self.commands.is_empty() {
@@ -57,7 +63,6 @@ impl Update<'_> {
         let permit = confirmed.admit_update(self.size, self.compute_max_growth()).await?;
         self.check_scope_limit(confirmed).await?;
         while !self.commands.is_empty() {
-            self.check_stale_push().await?;
             let snapshot = confirmed.take_snapshot()?;
             self.enforce_policy(&snapshot.settings).await?;
             if self.commands.is_empty() {
@@ -70,6 +75,11 @@ impl Update<'_> {
                 self.reject_commands(vec![(self.commands.len() - 1, Rejection::Stale { actual: None })]);
                 continue;
             }
+            if self.has_rejected_key().await? {
+                self.fail_commands(vec![(0, RefError::RejectedKey)]);
+                break;
+            }
+            self.check_rejected_push().await?;
             self.check_resent_push(snapshot.get_registers()).await?;
             let StoredPack { attachment, attached_oids, linked_oids, .. } = &self.stored_pack;
             let verified_oids = [&attached_oids[..], linked_oids].concat();
@@ -110,11 +120,9 @@ impl Update<'_> {
         if context.has_version(ClusterVersion::V7) {
             request.update.attached_oids = attached_oids;
         }
-        request.update.actor = self
-            .writer
-            .actor_override
-            .clone()
-            .unwrap_or_else(|| context.build_actor(&self.writer.credential));
+        request.update.actor = self.writer.actor_override.clone().unwrap_or_else(|| {
+            self.build_push_actor().or_else(|| context.build_actor(&self.writer.credential))
+        });
         // Concurrent updates can take the exported repository above the threshold, but not above `max_refs_size`.
         request.update.max_import_size =
             self.writer.is_import.then_some(context.config.limits.max_refs_size as usize);

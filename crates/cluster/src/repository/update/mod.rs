@@ -32,7 +32,7 @@ use std::sync::Arc;
 use refquorum_git::{Error as GitError, ObjectKind, PackData, ShortagePolicy};
 use refquorum_replication::{Command, Guard, ReadError, Rejection, Selector, Value};
 use refquorum_storage::Pin;
-use refquorum_types::{Actor, ObjectId, RefName};
+use refquorum_types::{Actor, ObjectId, RefName, RefTarget};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
@@ -45,7 +45,7 @@ use crate::environment::BlockingPool;
 use crate::object_transfer::attachment::MAX_INLINE_PACK_SIZE;
 use crate::replica_host::ReadOptions;
 use crate::repository::history::SearchScope;
-use crate::{ConfirmedRepository, Credential, Error, ProxiedWrite, Repository, Result};
+use crate::{ConfirmedRepository, Credential, Error, ProxiedWrite, Repository, RequestDigest, Result};
 
 /// Bounds the validations of one pack that follow a fetch of its missing objects.
 const MAX_REVALIDATION_COUNT: usize = 4;
@@ -65,9 +65,9 @@ pub struct Writer {
     pub is_import: bool,
     /// Set for an admin token, which `read_only` and `protected_refs` do not bind.
     pub is_admin: bool,
-    /// Set for a push that follows an advertisement, and that its HTTP library may send twice. Its outcome is unknown if
-    /// the token has made the same change before, unless it has got an advertisement since.
-    pub may_be_resent: bool,
+    /// That of the commands of a push that follows an advertisement, and that its HTTP library may send twice. Its outcome
+    /// is unknown if the token has committed an equal push, unless it has got an advertisement of the old values since.
+    pub push_digest: Option<RequestDigest>,
     /// Replaces the credential's token in the history and in events, for an update on behalf of several tokens.
     pub actor_override: Option<Option<Arc<Actor>>>,
     /// Validates a pack that is too large for an async worker.
@@ -87,7 +87,7 @@ impl Writer {
             namespace_prefixes,
             is_import: false,
             is_admin: false,
-            may_be_resent: false,
+            push_digest: None,
             actor_override: None,
             validation_pool: BlockingPool::LowPriority,
         }
@@ -100,6 +100,13 @@ pub struct RefUpdate {
     pub name: RefName,
     pub old_oid: Option<ObjectId>,
     pub new_oid: Option<ObjectId>,
+}
+
+impl RefUpdate {
+    pub(super) fn build_command(&self) -> Command {
+        let to_value = |oid: Option<ObjectId>| oid.map(|oid| Value::Object(RefTarget { oid, peeled: None }));
+        Command { name: self.name.clone(), expected: to_value(self.old_oid), new: to_value(self.new_oid) }
+    }
 }
 
 /// Why one update was rejected. It did not happen and never will.
@@ -128,6 +135,8 @@ pub enum RefError {
          (max_scope_percent); delete some refs or let receipts expire"
     )]
     ScopeFull { max_size: usize },
+    #[error("an earlier attempt with this idempotency key was rejected, which is final; use a new key")]
+    RejectedKey,
     #[error("the request updates this ref more than once")]
     Duplicate,
     #[error("atomic update failed for another ref")]
@@ -148,8 +157,10 @@ struct Update<'a> {
     commands: Vec<(usize, Command)>,
     /// See [`Repository::update_refs_and_registers`].
     local_guard: Option<Guard>,
-    /// The first command that is rejected as stale, until [`Self::check_stale_push`].
-    unchecked_stale_command: Option<Command>,
+    /// See [`Repository::update_keyed_refs`].
+    key_digest: Option<RequestDigest>,
+    /// The commands of a push that have failed a check, until [`Self::check_rejected_push`].
+    unchecked_rejections: Vec<(usize, Command)>,
     /// The size of the transaction, which includes the registers in the directories of its names.
     size: usize,
     /// Set once a read has covered the names, which makes a failed check against the local refs final.
@@ -192,11 +203,40 @@ impl Repository {
         self.repositories.context.check_load()?;
         let mut update = Update::new(self, writer, updates, commands, is_atomic)?;
         update.local_guard = local_guard;
+        self.run_update(update, updates, pack).await
+    }
+
+    /// Like [`Self::update_refs_and_registers`], but fails if an attempt with `digest` may have been rejected.
+    pub(super) async fn update_keyed_refs(
+        &self,
+        writer: &Writer,
+        updates: &[RefUpdate],
+        commands: Vec<Command>,
+        local_guard: Guard,
+        digest: RequestDigest,
+        pack: Option<PackData>,
+    ) -> Result<Vec<Result<(), RefError>>> {
+        self.repositories.context.check_load()?;
+        let mut update = Update::new(self, writer, updates, commands, true)?;
+        (update.local_guard, update.key_digest) = (Some(local_guard), Some(digest));
+        self.run_update(update, updates, pack).await
+    }
+
+    async fn run_update(
+        &self,
+        mut update: Update<'_>,
+        updates: &[RefUpdate],
+        pack: Option<PackData>,
+    ) -> Result<Vec<Result<(), RefError>>> {
         match update.run_stages(pack).await {
             Err(Error::NoQuorum(_)) if self.has_left_seat() => return Err(Error::Moved),
             Err(Error::Git(_)) if self.handle.transfer.gate.is_deleted() => return Err(Error::Moved),
             Err(Error::Git(GitError::Io(error))) if error.kind() == std::io::ErrorKind::ResourceBusy => {
                 return Err(Error::Overloaded(error.to_string()));
+            }
+            Err(Error::Git(error)) if error.is_client_error() => {
+                update.unchecked_rejections.append(&mut update.commands);
+                return Box::pin(update.check_rejected_push()).await.and(Err(error.into()));
             }
             result => result?,
         }
@@ -247,7 +287,7 @@ impl Update<'_> {
         self.commit_commands(confirmed).await?;
         if self.commands.is_empty() {
             drop((permits, self.turn.take()));
-            return Box::pin(self.check_stale_push()).await;
+            return Box::pin(self.check_rejected_push()).await;
         }
         permits.record_commit();
         Ok(())
@@ -332,8 +372,8 @@ impl Update<'_> {
             self.results.fill(Err(RefError::AtomicFailure));
         }
         for (index, error) in failures {
-            if matches!(error, RefError::Stale { .. }) && self.unchecked_stale_command.is_none() {
-                self.unchecked_stale_command = Some(self.commands[index].1.clone());
+            if self.writer.push_digest.is_some() {
+                self.unchecked_rejections.push(self.commands[index].clone());
             }
             self.results[self.commands[index].0] = Err(error);
         }

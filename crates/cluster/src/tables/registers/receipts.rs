@@ -26,6 +26,10 @@ impl RequestDigest {
         Self(*oid.as_bytes().first_chunk().expect("a SHA-256 digest has 32 bytes"))
     }
 
+    pub(crate) fn to_short_digest(self) -> [u8; 8] {
+        *self.0.first_chunk().expect("a digest has 16 bytes")
+    }
+
     /// Returns the name of a register of receipts that only this digest identifies.
     pub(crate) fn build_register_name(self) -> RefName {
         RefName::from_trusted(&format!("{RECEIPT_PREFIX}{:032x}", u128::from_be_bytes(self.0)))
@@ -40,6 +44,8 @@ pub(crate) enum ReceiptKind {
     /// A landing without an idempotency key.
     Landing,
     KeyedLanding,
+    /// Only in the archive, as the mark of a rejected request. Needs cluster version 8.
+    Rejection,
 }
 
 /// Records that a request has moved a ref to the commit `oid`. For a ref transaction, `oid` and `tree` are null. For
@@ -84,7 +90,7 @@ impl Receipt {
     }
 }
 
-fn convert_to_unix_seconds(time: SystemTime) -> i64 {
+pub(crate) fn convert_to_unix_seconds(time: SystemTime) -> i64 {
     time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs().cast_signed()
 }
 
