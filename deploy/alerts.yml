@@ -131,3 +131,10 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} refuses {{ $value }} repositories whose replicas have diverged. Run `refquorum cluster divergence list`."
+
+      - alert: RefquorumUpgradePending
+        expr: min(refquorum_upgrade_pending) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "All nodes support a newer cluster version, whose fixes are not active. At version 6, no retained data expires. Run `refquorum cluster upgrade`."

@@ -46,6 +46,6 @@ A generated pack could turn an edited whole blob into a delta. Now the peers sto
 
 - A push does not verify the stored objects that it only links to or uses as delta bases. The scrub does.
 - A large push is proposed once three replicas have inserted its pack. A further replica that already had the new value can vote before its own download ends.
-- In cluster version 6, a replica that has the new value of a large push downloads and verifies nothing.
+- A replica of release 0.6.0 that has the new value of a large push downloads and verifies nothing.
 - A replica that receives an Accept without its attachment verifies the objects that the transaction lists ([B273](b273-vote-without-attachment.md)).
 - The blocking pool of a node verifies the large duplicates of at most 64 frames. The node drops further ones, and their senders repeat them.

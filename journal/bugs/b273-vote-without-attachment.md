@@ -33,7 +33,7 @@ A replica that has missed the original Accept, or has restarted since, reads and
 ## Limits
 
 - A large pack is not listed. Three replicas have inserted it, and verified its duplicates, before its transaction starts.
-- Cluster version 6 sends none of the fields, and keeps the bug.
+- Release 0.6.0 ignores the fields, and keeps the bug.
 
 ## Tests
 

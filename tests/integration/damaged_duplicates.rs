@@ -27,7 +27,20 @@ fn check_push_after_damage(
     tag_count: usize,
     build_push: impl FnOnce(&str) -> (String, Vec<u8>),
 ) {
-    let cluster = &TestCluster::start_private(&["--set=group_count=1"]);
+    check_push_in_cluster(
+        &TestCluster::start_private(&["--set=group_count=1"]),
+        content,
+        tag_count,
+        build_push,
+    );
+}
+
+fn check_push_in_cluster(
+    cluster: &TestCluster,
+    content: &[u8],
+    tag_count: usize,
+    build_push: impl FnOnce(&str) -> (String, Vec<u8>),
+) {
     let remote = cluster.create_remote();
     let push_commit = |ref_names: &[String], (oid, pack): (String, Vec<u8>)| {
         let updates: Vec<_> =
@@ -81,6 +94,22 @@ fn large_push_replaces_a_damaged_object_that_its_parent_reaches() {
 #[test]
 fn attachment_of_a_large_transaction_replaces_a_damaged_duplicate() {
     check_repeated_push(&generate_random_bytes(2000), true, 16_384);
+}
+
+fn check_repeated_push_at_version_6(content: &[u8], tag_count: usize) {
+    let (cluster, (oid, _, pack)) =
+        (crate::stored_formats::start_version_6_cluster(), build_commit(content, None));
+    check_push_in_cluster(&cluster, content, tag_count, |_| (oid, pack));
+}
+
+#[test]
+fn large_push_replaces_a_damaged_duplicate_at_cluster_version_6() {
+    check_repeated_push_at_version_6(&generate_random_bytes(1 << 20), 0);
+}
+
+#[test]
+fn large_transaction_replaces_a_damaged_duplicate_at_cluster_version_6() {
+    check_repeated_push_at_version_6(&generate_random_bytes(2000), 16_384);
 }
 
 /// Pushes a commit whose only directory has the result of `add_blobs`, which gets the oid of the damaged `content`.

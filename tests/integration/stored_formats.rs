@@ -30,6 +30,22 @@ pub fn open_format_2_fixture(cluster: &mut TestCluster) {
     cluster.reopen_cluster();
 }
 
+pub fn start_version_6_cluster() -> TestCluster {
+    let mut cluster = TestCluster::start_private(&[]);
+    open_format_2_fixture(&mut cluster);
+    assert_eq!(cluster.wait_until_settled(EAST_1)["cluster_version"], 6);
+    cluster
+}
+
+#[test]
+fn reports_a_pending_upgrade() {
+    let cluster = start_version_6_cluster();
+    let read_metrics = || cluster.send_request(EAST_1, "GET", "/metrics", &[], &[]).unwrap().text;
+    assert_contains(&read_metrics(), "\nrefquorum_upgrade_pending 1\n");
+    cluster.run_admin("cluster upgrade");
+    assert_contains(&read_metrics(), "\nrefquorum_upgrade_pending 0\n");
+}
+
 #[test]
 fn opens_the_data_directories_of_format_2() {
     let mut cluster = TestCluster::start_private(&[]);

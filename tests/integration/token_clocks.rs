@@ -21,7 +21,15 @@ fn build_push(oid: &str) -> Vec<u8> {
 
 #[test]
 fn two_of_four_clocks_neither_accept_an_expired_token_nor_prolong_a_new_one() {
-    let cluster = TestCluster::start_private(SMALL_CLUSTER);
+    check_two_wrong_clocks(TestCluster::start_private(SMALL_CLUSTER));
+}
+
+#[test]
+fn two_of_four_clocks_prolong_no_token_at_cluster_version_6() {
+    check_two_wrong_clocks(crate::stored_formats::start_version_6_cluster());
+}
+
+fn check_two_wrong_clocks(cluster: TestCluster) {
     let remote = cluster.create_remote();
     let mut keyed_commit = build_file_commit(MAIN, None, "1");
     keyed_commit["idempotency_key"] = "key".into();

@@ -5,7 +5,6 @@ mod fresh_clocks;
 mod readings;
 mod stored_time;
 mod token_expiry;
-mod version_6;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -248,6 +247,11 @@ impl NodeContext {
         peer_time.map_or(own_time, |start_time| own_time.max(start_time + self.started_at.elapsed()))
     }
 
+    /// Until this holds, the node must date nothing that is replicated in cluster version 6.
+    pub(crate) fn has_cluster_time(&self) -> bool {
+        self.cluster_clock.measurement.read().is_some()
+    }
+
     /// Returns a time that three clocks have reached.
     pub(crate) fn get_confirmed_time(&self) -> SystemTime {
         let measurement = *self.cluster_clock.measurement.read();
@@ -396,7 +400,7 @@ mod tests {
         );
         let time = replicas[1].list_history(&name, None, 1).await.unwrap().changes[0].time;
         let context = &nodes[0].cluster.context;
-        for time in [time, context.estimate_cluster_time(), context.get_token_time()] {
+        for time in [time, context.estimate_cluster_time()] {
             assert!(time >= start_time - Duration::from_mins(1), "time={time:?}, start_time={start_time:?}");
         }
     }

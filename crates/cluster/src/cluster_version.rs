@@ -1,6 +1,7 @@
 //! Gates everything that a node of an earlier cluster version cannot obey. See `docs/formats.md`.
 
-use refquorum_types::ClusterVersion;
+use refquorum_placement::Node;
+use refquorum_types::{ClusterVersion, NodeId};
 
 use crate::{Error, NodeContext, Result};
 
@@ -13,6 +14,19 @@ impl NodeContext {
     /// Returns whether another node may have activated `version`, and may have stopped following the earlier rules.
     pub fn has_prepared_version(&self, version: ClusterVersion) -> bool {
         self.membership.get_versions().prepared >= version
+    }
+
+    /// Returns whether `node` has reported that its release does not support `version`.
+    pub(crate) fn lacks_peer_support(&self, node: NodeId, version: ClusterVersion) -> bool {
+        !self.has_version(version)
+            && self.membership.peers.test_report(node, |report| report.supported_version < version)
+    }
+
+    /// Returns whether the newest version is not active, although no node is known to lack support for it.
+    pub(crate) fn is_upgrade_pending(&self) -> bool {
+        let is_supported = |node: &Node| !self.lacks_peer_support(node.id, ClusterVersion::NEWEST);
+        !self.has_version(ClusterVersion::NEWEST)
+            && self.membership.get_map().is_some_and(|map| map.nodes.iter().all(is_supported))
     }
 
     /// Rejects a request for `feature` unless `version` is active.

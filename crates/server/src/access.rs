@@ -2,7 +2,7 @@
 //! also for a request that began earlier.
 
 use refquorum_config::SIGNATURE_HEADER;
-use refquorum_types::{ClusterVersion, RepositoryName};
+use refquorum_types::RepositoryName;
 
 use crate::call::{Call, decode_component, parse_repository_name};
 use crate::error::{Error, Result};
@@ -70,10 +70,7 @@ impl Call<'_> {
     /// and confirms that it has not expired.
     pub async fn confirm_token(&self, name: Option<&RepositoryName>) -> Result<()> {
         let context = &self.server.cluster.context;
-        let credential = match context.has_version(ClusterVersion::V7) {
-            true => self.credential.with_expiry_rule(context.require_fresh_clocks()),
-            false => self.credential,
-        };
+        let credential = self.credential.with_expiry_rule(context.require_fresh_clocks());
         self.server.cluster.repositories.check_revocation(credential, name).await?;
         Ok(context.confirm_credential(credential).await?)
     }

@@ -59,6 +59,10 @@ pub(crate) async fn forward_call(
     is_write: bool,
     mut create_request: impl FnMut() -> Result<Request<Body>>,
 ) -> Result<Forwarded> {
+    // A replica of release 0.6.0 ignores `CONFIRM_EXPIRY_HEADER`.
+    if !call.server.cluster.context.has_version(refquorum_types::ClusterVersion::V7) {
+        Box::pin(call.confirm_expiry()).await?;
+    }
     let hot_permit = get_executor_kind().is_hot.then(|| HOT_LIMIT.take_permit()).transpose()?;
     let retry_count = if is_write || hot_permit.is_some() { 0 } else { MAX_OVERLOAD_RETRY_COUNT };
     let mut last_error = ClusterError::Elsewhere(Vec::new());

@@ -5,7 +5,6 @@ use std::time::Duration;
 use http::HeaderMap;
 use refquorum_cluster::{Credential, ExpiryRule, NodeContext};
 use refquorum_git::upload_pack::ProtocolVersion;
-use refquorum_types::ClusterVersion;
 
 use crate::call::{Call, get_protocol_version};
 use crate::error::Result;
@@ -39,9 +38,7 @@ pub(crate) fn select_expiry_rule(
     hop_count: u8,
 ) -> ExpiryRule {
     match hop_count {
-        0 if context.has_version(ClusterVersion::V7) && needs_majority(route, claims) => {
-            context.require_fresh_clocks()
-        }
+        0 if needs_majority(route, claims) => context.require_fresh_clocks(),
         0 => ExpiryRule::Estimate,
         _ if headers.contains_key(CONFIRM_EXPIRY_HEADER) => context.require_fresh_clocks(),
         _ => ExpiryRule::Unchecked,

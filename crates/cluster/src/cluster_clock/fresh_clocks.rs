@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use refquorum_placement::ClusterMap;
 use refquorum_replication::Sequence;
-use refquorum_types::{ClusterVersion, NodeId};
+use refquorum_types::NodeId;
 use tokio::sync::{Notify, watch};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -54,11 +54,6 @@ fn build_site_hasher(map: &ClusterMap) -> impl Fn(NodeId) -> SiteHash {
 }
 
 impl NodeContext {
-    /// Returns the time of day for the reply to a peer's message.
-    pub(crate) fn build_clock_reading(&self) -> Option<SystemTime> {
-        self.has_version(ClusterVersion::V7).then(|| self.get_system_time())
-    }
-
     /// Records the `time` that `peer` has read after this node allocated `sequence`. Must precede the delivery of the
     /// message that carries it.
     pub(crate) fn record_clock_reading(&self, peer: NodeId, sequence: Sequence, time: SystemTime) {

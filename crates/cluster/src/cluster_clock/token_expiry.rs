@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use refquorum_types::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 use super::fresh_clocks::{convert_to_microseconds, convert_to_unix_microseconds};
@@ -17,7 +16,7 @@ const MAX_IGNORED_SKEW: Duration = Duration::from_millis(250);
 pub enum ExpiryRule {
     /// The request may outlast its token, such as an upload that began in time.
     Unchecked,
-    /// The node's [estimate](super::estimated_expiry), for routes that need no majority, and for all in version 6.
+    /// The node's [estimate](super::estimated_expiry), for routes that need no majority.
     Estimate,
     /// Three clocks that were read after the request arrived.
     FreshClocks {
@@ -98,8 +97,7 @@ impl NodeContext {
     pub async fn measure_token_time(self: &Arc<Self>, rule: ExpiryRule, ttl: Duration) -> Result<SystemTime> {
         let min_counter = match rule {
             ExpiryRule::FreshClocks { arrival_counter: Some(counter) } => counter,
-            _ if self.has_version(ClusterVersion::V7) => self.peek_sequence().counter,
-            _ => return Ok(self.estimate_token_time().await),
+            _ => self.peek_sequence().counter,
         };
         let [max_ignored_skew, max_uncertainty] = [MAX_IGNORED_SKEW, ttl / 2].map(convert_to_microseconds);
         let bounds =

@@ -60,7 +60,7 @@ pub(crate) fn list_bundles(data_directory: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(directories.iter().map(|directory| list_paths(directory)).collect::<io::Result<Vec<_>>>()?.concat())
 }
 
-/// Asks for the paths of the bundles that were saved under `name` or belong to `purged_ids`. Needs cluster version 7.
+/// Asks for the paths of the bundles that were saved under `name` or belong to `purged_ids`. Release 0.6.0 lacks it.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct FindBundles {
     name: RepositoryName,
@@ -105,14 +105,13 @@ impl Collector {
         purged_ids: Vec<RepositoryHash>,
         live_repository: Option<RepositoryId>,
     ) -> Result<()> {
-        let Some(map) =
-            self.context.membership.get_map().filter(|_| self.context.has_version(ClusterVersion::V7))
-        else {
-            return Ok(());
-        };
+        let map = self.context.require_map()?;
         let request = FindBundles { name: name.clone(), purged_ids, ignored_repository: live_repository };
-        let nodes: Vec<_> =
-            map.nodes.iter().filter(|node| self.context.is_node_responsive(node.id)).collect();
+        let mut nodes = Vec::from_iter(&map.nodes);
+        nodes.retain(|node| {
+            self.context.is_node_responsive(node.id)
+                && !self.context.lacks_peer_support(node.id, ClusterVersion::V7)
+        });
         let calls: Vec<_> = nodes.iter().map(|node| self.call_node(node.id, request.clone())).collect();
         let mut failures = Vec::new();
         for (node, result) in nodes.iter().zip(join_all(calls).await) {

@@ -119,8 +119,7 @@ impl Collector {
         storage.block_until_indexed(last_position)?;
         let keeps_history =
             !retention.is_zero() && !is_deletion_marker(&ROOT_NAME, registers.get_value(ROOT_NAME.as_str()));
-        let is_expired =
-            |entry: &HistoryEntry| !keeps_history || entry.is_expired_by_date(&self.context, retention);
+        let is_expired = |_: &HistoryEntry| !keeps_history;
         let mut earliest_start = prune_history(storage, &handle.id, is_expired)?;
         // No other replica has a fallback value, so its local age decides.
         let running_time = self.context.get_running_time();

@@ -7,9 +7,7 @@ use refquorum_types::RepositoryId;
 
 use super::Collector;
 use super::expiry::PruningScope;
-use crate::encoding::decode_value;
-use crate::tables::Row;
-use crate::tables::receipt_archive::{ArchiveEntry, ReceiptTable};
+use crate::tables::receipt_archive::ReceiptTable;
 use crate::tables::registers::receipts::RECEIPT_RETENTION;
 
 impl Collector {
@@ -19,16 +17,11 @@ impl Collector {
         repository: &RepositoryId,
         is_deleted: bool,
     ) -> io::Result<()> {
-        if !is_deleted && self.context.uses_running_time() {
-            return self
-                .prune_table(repository, &ReceiptTable, RECEIPT_RETENTION, PruningScope::OverdueRows)
-                .await
-                .map(drop);
+        if is_deleted {
+            self.delete_selected_rows(repository, &ReceiptTable, |_| Ok(true)).await?;
+        } else if self.context.uses_running_time() {
+            self.prune_table(repository, &ReceiptTable, RECEIPT_RETENTION, PruningScope::OverdueRows).await?;
         }
-        let now = self.context.get_expiry_date();
-        let is_selected = move |(_, value): &Row| {
-            Ok(is_deleted || decode_value::<ArchiveEntry>(value)?.receipt.is_expired(now))
-        };
-        self.delete_selected_rows(repository, &ReceiptTable, is_selected).await
+        Ok(())
     }
 }

@@ -1,11 +1,11 @@
-//! Cluster version 6 expires entries by their dates, and finds those that only a failed vote keeps beyond a truncation.
+//! Cluster version 6 finds the entries that only a failed vote keeps beyond a truncation.
 //!
 //! A lagging replica can vote after the replacement of a value, and its entry then has the time of that vote. Any three
 //! voters include a holder of each retained value, so an entry that three voters lack is truncated.
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use refquorum_storage::StateBatch;
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::Collector;
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::history::entries::{
-    HistoryEntry, build_key, decode_entry, decode_name, find_retained_entry, is_expired,
+    HistoryEntry, build_key, decode_entry, decode_name, find_retained_entry,
 };
 use crate::tables::keys::HISTORY_PREFIX;
 use crate::tables::registers::horizon::Horizon;
@@ -58,14 +58,14 @@ impl Rpc for FindAbsentEntries {
     }
 }
 
-impl Collector {
-    /// Returns whether `horizon` has a time that can lie between a replacement and an unexpired failed vote.
-    pub(crate) fn has_recent_truncation(&self, horizon: Horizon) -> bool {
-        let (context, time) = (&self.context, horizon.get_unix_time());
-        let now = context.get_confirmed_time();
-        !time.is_zero() && !is_expired(SystemTime::UNIX_EPOCH + time, now, context.config.retention)
+impl Horizon {
+    /// Returns whether the horizon has a time, which can lie between a replacement and a failed vote.
+    pub(crate) fn has_truncation_time(self) -> bool {
+        !self.get_unix_time().is_zero()
     }
+}
 
+impl Collector {
     /// Returns those of `entries` that are from a vote, and that three voters lack.
     pub(crate) async fn select_failed_votes(
         self: &Arc<Self>,
@@ -93,7 +93,7 @@ impl Collector {
         let (storage, mut start_after) = (&self.context.storage, None::<Vec<u8>>);
         storage.wait_until_indexed(storage.get_last_position()).await;
         let horizon = Horizon::read_stored(storage, repository)?;
-        while self.has_recent_truncation(horizon) {
+        while horizon.has_truncation_time() {
             let (task_storage, id, cursor) = (storage.clone(), repository.clone(), start_after.take());
             let scan_page =
                 move || task_storage.scan_state(&id, HISTORY_PREFIX, cursor.as_deref(), PAGE_SIZE);

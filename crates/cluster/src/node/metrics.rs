@@ -179,6 +179,11 @@ impl Collector for ClusterCollector {
                 crate::collector::bundle_files::list_bundles(&cluster.context.config.data_directory)
                     .map_or(0, |paths| paths.len() as u64),
             ),
+            (
+                "upgrade_pending",
+                "1 if the nodes support a newer cluster version than the active one",
+                u64::from(cluster.context.is_upgrade_pending()),
+            ),
             ("loaded_replicas", "Replicas in memory", cluster.replicas.table.count_replicas() as u64),
             ("log_bytes", "Disk space of the log", storage.log_bytes),
             ("index_bytes", "Disk space of the index", storage.index_bytes),

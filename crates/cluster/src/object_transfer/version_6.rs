@@ -1,4 +1,4 @@
-//! In cluster version 6, a replica requests a pushed pack by its new values, and only if it lacks them.
+//! A replica of release 0.6.0 requests a pushed pack by its new values, and only if it lacks them.
 
 use foldhash::HashSet;
 

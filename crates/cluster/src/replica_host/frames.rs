@@ -7,7 +7,7 @@ use bytes::Bytes;
 use refquorum_membership::RunPosition;
 use refquorum_replication::Message;
 use refquorum_storage::Verification;
-use refquorum_types::{ClusterVersion, Epoch, NodeId, RepositoryId};
+use refquorum_types::{Epoch, NodeId, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use super::{Event, ReplicaHandle, ReplicaHost};
@@ -42,10 +42,10 @@ pub(crate) struct Envelope {
     #[serde(rename = "purge_count")]
     #[serde(with = "refquorum_types::added_field")]
     pub truncation_count: u128,
-    /// The sender's time of day, in a barrier reply from version 7 on.
+    /// The sender's time of day, in a barrier reply. Release 0.6.0 sends none.
     #[serde(with = "refquorum_types::added_field")]
     pub clock_reading: Option<SystemTime>,
-    /// The attachment of a large message, from version 7 on. That of a frame follows the header.
+    /// The attachment of a large message, which release 0.6.0 ignores. That of a frame follows the header.
     #[serde(with = "refquorum_types::added_field")]
     pub attachment: Bytes,
 }
@@ -55,15 +55,9 @@ impl ReplicaHost {
         &self,
         handle: &ReplicaHandle,
         epoch: Epoch,
-        mut message: Message,
-        mut attachment: Bytes,
+        message: Message,
+        attachment: Bytes,
     ) -> Bytes {
-        if let Message::Accept { is_relayed, .. } = &mut message
-            && (*is_relayed || !attachment.is_empty())
-            && !self.context.has_version(ClusterVersion::V7)
-        {
-            (*is_relayed, attachment) = (false, Bytes::new());
-        }
         let membership = &self.context.membership;
         let position = matches!(message, Message::Accepted { .. } | Message::Commit { .. })
             .then(|| membership.get_run_position());
@@ -72,7 +66,7 @@ impl ReplicaHost {
         let truncation_count = handle.truncation_count.get_count();
         let is_reply = matches!(message, Message::BarrierReply(_));
         encode_value(&Envelope {
-            clock_reading: is_reply.then(|| self.context.build_clock_reading()).flatten(),
+            clock_reading: is_reply.then(|| self.context.get_system_time()),
             repository,
             epoch,
             message,

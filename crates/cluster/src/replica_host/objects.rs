@@ -7,7 +7,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
 use refquorum_replication::{FetchKind, FetchRequest, Replica};
 use refquorum_storage::Pin;
-use refquorum_types::{ClusterVersion, NodeId, ObjectId, QUORUM_SIZE, RepositoryId};
+use refquorum_types::{NodeId, ObjectId, QUORUM_SIZE, RepositoryId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -27,7 +27,7 @@ pub(crate) struct PullObjects {
     repository: RepositoryId,
     wants: Vec<ObjectId>,
     haves: Vec<ObjectId>,
-    /// The pack that the receiver inserts first, even if it has `wants`. Needs cluster version 7.
+    /// The pack that the receiver inserts first, even if it has `wants`. Release 0.6.0 ignores it.
     #[serde(with = "refquorum_types::added_field")]
     pushed_pack_id: Option<PushedPackId>,
 }
@@ -82,8 +82,7 @@ impl ReplicaHost {
     ) -> Result<()> {
         let streams = pushed_pack.and_then(|(_, streams)| streams);
         let has_streamed_wants = streams.is_some_and(|streams| streams.has_tips(&wants));
-        let pushed_pack_id =
-            pushed_pack.map(|(id, _)| id).filter(|_| self.context.has_version(ClusterVersion::V7));
+        let pushed_pack_id = pushed_pack.map(|(id, _)| id);
         let request = PullObjects { repository: handle.id.clone(), wants, haves, pushed_pack_id };
         let peers = self.context.list_responsive_replicas(handle.id.group).into_iter();
         let wait_if_spare = async |node| {

@@ -5,7 +5,6 @@ use std::io;
 use refquorum_replication::{Command, Value};
 use refquorum_types::{RefName, RepositoryId};
 
-use super::receipts::build_expiry_command;
 use crate::environment::BlockingPool;
 use crate::tables::register_ages::read_start_time;
 use crate::tables::registers::receipts::{RECEIPT_PREFIX, RECEIPT_RETENTION};
@@ -23,17 +22,8 @@ impl Repositories {
         mut registers: Vec<(RefName, Value)>,
     ) -> Result<Vec<Command>> {
         registers.retain(|(name, _)| name.as_str().starts_with(RECEIPT_PREFIX));
-        if registers.is_empty() {
+        if registers.is_empty() || !self.context.uses_running_time() {
             return Ok(Vec::new());
-        } else if !self.context.uses_running_time() {
-            let now = self.context.get_expiry_date();
-            let build_commands = move || {
-                registers
-                    .iter()
-                    .filter_map(|(name, value)| build_expiry_command(name, value, now).transpose())
-                    .collect()
-            };
-            return self.context.run_in_pool(BlockingPool::NormalPriority, build_commands).await;
         }
         let (storage, id, now) =
             (self.context.storage.clone(), repository.clone(), self.context.get_running_time());

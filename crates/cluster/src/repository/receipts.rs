@@ -4,8 +4,6 @@
 //! the ref, so of two updates with one request digest at most one commits, whatever value the ref has.
 //! The older receipts are in the [archive](crate::tables::receipt_archive).
 
-use std::time::SystemTime;
-
 use refquorum_git::{BuiltCommit, PackData};
 use refquorum_replication::{Command, Guard, Registers, Value};
 use refquorum_types::{ClusterVersion, RefName};
@@ -46,17 +44,6 @@ fn find_receipt(registers: &Registers, ref_name: &RefName, digest: RequestDigest
         .find(|receipt| receipt.digest == digest && receipt.is_valid_for(ref_name)))
 }
 
-/// Returns the deletion of the register `name`, if it holds receipts that have all expired at `now`.
-pub(super) fn build_expiry_command(
-    name: &RefName,
-    value: &Value,
-    now: SystemTime,
-) -> Result<Option<Command>> {
-    let is_expired = name.as_str().starts_with(RECEIPT_PREFIX)
-        && decode_receipts(Some(value))?.iter().all(|receipt| receipt.is_expired(now));
-    Ok(is_expired.then(|| Command { name: name.clone(), expected: Some(value.clone()), new: None }))
-}
-
 /// Iterates once over the live registers of receipts, from the first after `cursor` and with wraparound.
 pub(super) fn iterate_registers<'a>(
     registers: &'a Registers,
@@ -69,18 +56,12 @@ pub(super) fn iterate_registers<'a>(
 }
 
 /// Returns the command that adds `receipt` to the register `name`, whose value is `expected`.
-fn build_command(
-    name: &RefName,
-    expected: Option<&Value>,
-    receipt: Receipt,
-    now: SystemTime,
-) -> Result<Command> {
+fn build_command(name: &RefName, expected: Option<&Value>, receipt: Receipt) -> Result<Command> {
     let mut receipts = vec![receipt];
     if let Some(data) = expected.and_then(Value::get_data) {
         receipts.extend(decode_for_update::<Vec<Receipt>>(data)?);
         receipts[0].max_parent_time = receipts.iter().map(Receipt::get_max_parent_time).max();
     }
-    receipts.retain(|other| !other.is_expired(now));
     receipts.truncate(MAX_RECEIPTS_PER_REF);
     let new = Some(Value::Data(encode_value(&receipts).into()));
     Ok(Command { name: name.clone(), expected: expected.cloned(), new })
@@ -145,7 +126,7 @@ impl Repository {
         commit: Option<BuiltCommit>,
         digest: RequestDigest,
     ) -> Result<Result<Option<Receipt>, RefRejection>> {
-        let now = self.repositories.context.require_expiry_date().await?;
+        self.repositories.context.require_change_date().await?;
         // The barrier reveals a suspension of this node, after which version 6 would expire the receipt too early.
         if !self.repositories.context.has_version(ClusterVersion::V7) {
             self.confirm_root().await?;
@@ -184,7 +165,7 @@ impl Repository {
             }
             let expected = registers.get_value(name.as_str());
             let mut commands = self.sweep_receipts(&registers, &name).await?;
-            commands.push(build_command(&name, expected, receipt, now)?);
+            commands.push(build_command(&name, expected, receipt)?);
             // A lagging replica may receive the hashed register only when the update makes it catch up.
             let hashed_name = build_hashed_name(&update.name);
             let guard =
@@ -205,7 +186,7 @@ impl Repository {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
-    use std::time::{Duration, UNIX_EPOCH};
+    use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
     use refquorum_git::{ObjectKind, hash_object};
     use refquorum_types::{ObjectFormat, RepositoryName};
@@ -226,14 +207,9 @@ mod tests {
         if decode_receipts(registers.get(&name)).unwrap().iter().any(|other| other.digest == digest) {
             return false;
         }
-        let others = registers.iter().filter(|_| !registers.contains_key(&name));
-        let mut commands: Vec<_> =
-            others.filter_map(|(name, value)| build_expiry_command(name, value, time).unwrap()).collect();
-        commands.push(build_command(&name, registers.get(&name), receipt, time).unwrap());
-        for Command { name, expected, new } in commands {
-            assert_eq!(registers.remove(&name), expected);
-            registers.extend(new.map(|value| (name, value)));
-        }
+        let Command { name, expected, new } = build_command(&name, registers.get(&name), receipt).unwrap();
+        assert_eq!(registers.remove(&name), expected);
+        registers.extend(new.map(|value| (name, value)));
         true
     }
 
@@ -252,19 +228,14 @@ mod tests {
     }
 
     #[test]
-    fn keeps_the_newest_receipts_until_they_expire() {
+    fn keeps_the_newest_receipts_whatever_their_dates() {
         let registers = &mut BTreeMap::new();
         assert!((0..=MAX_RECEIPTS_PER_REF).all(|request| add_receipt(registers, "c", request, 0)));
         assert!(!add_receipt(registers, "c", 1, 0));
         assert!(add_receipt(registers, "c", 0, 0));
 
-        assert!(add_receipt(registers, "b", 0, 23));
-        assert!(!add_receipt(registers, "c", 0, 23));
-        assert!(add_receipt(registers, "a", 0, 24));
-        assert_eq!(
-            registers.keys().map(RefName::as_str).collect::<Vec<_>>(),
-            ["refs/.receipts/a:", "refs/.receipts/b:"]
-        );
+        assert!(add_receipt(registers, "c", 1, 48));
+        assert!(!add_receipt(registers, "c", 0, 48));
     }
 
     #[test]

@@ -24,7 +24,7 @@ use crate::tables::registers::horizon::Horizon;
 const PAGE_LENGTH: usize = 4096;
 
 /// Asks for the receiver's erasure count, and for each name, version and oid whether an erasure has removed that
-/// value, and the receiver has its successor and can read all values of the repository. Needs cluster version 7.
+/// value, and the receiver has its successor and can read all values of the repository. Release 0.6.0 lacks it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FindErasedValues(RepositoryId, Vec<(RefName, u64, ObjectId)>);
 
@@ -119,7 +119,9 @@ impl MembershipDriver {
         let read_values = move || driver.read_seat_copy(&id).map(|copy| list_values(&copy));
         let mut values = self.context.run_blocking(read_values).await?;
         let mut may_have_erased_objects = true;
-        if let Some(member) = member.filter(|_| self.context.has_version(ClusterVersion::V7)) {
+        if let Some(member) =
+            member.filter(|node| !self.context.lacks_peer_support(*node, ClusterVersion::V7))
+        {
             let collected_count = read_collected_count(&self.context.storage, repository)?;
             let mut results = Vec::new();
             for page in values.chunks(PAGE_LENGTH) {

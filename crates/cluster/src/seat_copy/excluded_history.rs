@@ -54,7 +54,6 @@ impl MembershipDriver {
             (Truncations::read_stored(&context.storage, repository)?, context.get_running_time());
         let is_retained = |name: &RefName, entry: &HistoryEntry| {
             !truncations.is_truncated(name, entry)
-                && !entry.is_expired_by_date(context, context.config.retention)
                 && entry.observed_at.compute_age(now) < context.config.retention
         };
         loop {

@@ -25,9 +25,6 @@ pub(crate) fn read_expiry_time(
     context: &NodeContext,
     repository: &RepositoryId,
 ) -> io::Result<Option<SystemTime>> {
-    if context.deletes_by_date() {
-        return version_6::read_expiry_time(context, repository);
-    }
     let root = read_stored_value(&context.storage, repository, &ROOT_NAME)?.filter(is_retained_root);
     let start_time = root
         .map(|root| {

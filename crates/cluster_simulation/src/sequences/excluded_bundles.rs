@@ -55,6 +55,12 @@ impl Simulation {
 }
 
 #[test]
+fn bundle_omits_a_value_that_was_erased_at_cluster_version_6() {
+    super::upgrade::FOUNDING_VERSION.set(refquorum_types::ClusterVersion::V6);
+    bundle_omits_a_value_that_was_erased_before_the_recovery();
+}
+
+#[test]
 fn bundle_omits_a_value_that_was_erased_before_the_recovery() {
     run_sequence(&[], 1, async |simulation| {
         let erased_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;

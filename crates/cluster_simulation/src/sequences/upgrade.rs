@@ -110,13 +110,24 @@ fn completes_a_prepared_upgrade_after_a_power_loss() {
 
 #[test]
 fn prepared_node_deletes_nothing_by_the_time_of_day() {
+    check_retention_after_clock_jump(true);
+}
+
+#[test]
+fn node_of_version_6_deletes_nothing_by_the_time_of_day() {
+    check_retention_after_clock_jump(false);
+}
+
+fn check_retention_after_clock_jump(is_prepared: bool) {
     FOUNDING_VERSION.set(ClusterVersion::V6);
-    run_sequence(&[], 1, async |simulation| {
+    run_sequence(&[], 1, async move |simulation| {
         let oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
         simulation.push_commit("east-1", REPOSITORY, true).await?;
         simulation.create_repository("east-1", DELETED_REPOSITORY).await?;
         simulation.send_request("east-1", DELETED_REPOSITORY, Request::DeleteRepository).await?;
-        simulation.prepare_upgrade().await;
+        if is_prepared {
+            simulation.prepare_upgrade().await;
+        }
         // The activation waits for the confirmation of the stopped node.
         let running_names = &FOUNDER_NAMES[..4];
         simulation.apply_to_machines(&FOUNDER_NAMES, Machine::kill_process);
@@ -125,7 +136,7 @@ fn prepared_node_deletes_nothing_by_the_time_of_day() {
         running_names.iter().for_each(|name| set_clock_offset(name, 2 * LONG_RETENTION));
         sleep(2 * REACTION_TIME).await;
         for name in running_names {
-            assert_eq!(read_versions(simulation.get_machine(name)).await, Some((true, false)));
+            assert_eq!(read_versions(simulation.get_machine(name)).await, Some((is_prepared, false)));
             assert_eq!(simulation.collect_with_retention(name, None).await.unwrap(), 0, "name={name}");
         }
         for retention in [Duration::from_hours(1), LONG_RETENTION] {

@@ -39,7 +39,7 @@ impl Repositories {
             let retention = self.context.config.retention;
             !self.collector.select_expired_registers(&root.repository, registers, retention).await.is_empty()
         } else {
-            self.is_expired_by_dates(&root.repository, entry.undelete_count).await
+            self.context.config.retention.is_zero()
         };
         if !is_expired {
             return Ok(false);

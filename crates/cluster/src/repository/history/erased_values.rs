@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use refquorum_replication::{Registers, Selector, Value};
-use refquorum_types::{ClusterVersion, NodeId, ObjectId, QUORUM_SIZE, RefName, RepositoryId};
+use refquorum_types::{NodeId, ObjectId, QUORUM_SIZE, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 use tokio::time::Instant;
@@ -26,7 +26,7 @@ use crate::tables::history::erasure_candidates::{
 use crate::tables::registers::horizon::Horizon;
 use crate::{ConfirmedRepository, Repositories, Result};
 
-/// The value is a list of [`ErasedValue`], newest first. Needs cluster version 7.
+/// The value is a list of [`ErasedValue`], newest first. Release 0.6.0 replicates it, and never reads it.
 pub(crate) const ERASED_VALUES_NAME: &str = "refs/.erased-values";
 /// How long [`ConfirmCompleteness`] waits for the objects of the latest updates.
 const OBJECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -53,8 +53,8 @@ pub(crate) fn list_erased_values(registers: &Registers) -> io::Result<Vec<Erased
         .map_or(Ok(Vec::new()), |data| decode_value(data))
 }
 
-/// Succeeds once the receiver has every update that was acknowledged before the call, with its objects. Needs cluster
-/// version 7.
+/// Succeeds once the receiver has every update that was acknowledged before the call, with its objects. Release 0.6.0
+/// lacks it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ConfirmCompleteness(RepositoryId);
 
@@ -145,9 +145,6 @@ impl ConfirmedRepository {
     /// Returns those that the local replica has not stored.
     pub(crate) async fn store_erasure_candidates(&self) -> Result<BTreeSet<ErasureCandidate>> {
         let (repositories, context) = (&self.repositories, &self.repositories.context);
-        if !context.has_version(ClusterVersion::V7) {
-            return Ok(BTreeSet::new());
-        }
         let selectors = smallvec![Selector::Prefix("".into())];
         let read =
             repositories.replicas.read_registers(&self.handle, selectors, ReadOptions::WAITING, Vec::new());

@@ -247,7 +247,7 @@ impl Repository {
             let mut page = self.read_majority_page(&request, horizon).await?;
             self.remove_orphaned_entries(name, &mut page).await?;
             confirm_successors(&mut page.entries, &mut next);
-            context.require_expiry_date().await?;
+            context.require_change_date().await?;
             let now = context.estimate_cluster_time();
             horizon = horizon.merge_horizon(page.horizon);
             entries.extend(page.entries);
@@ -308,7 +308,7 @@ impl Repository {
                 collector.observe_rows(repository, entries.iter().map(build_row).collect(), is_final).await;
             let orphans = entries.iter().zip(results).filter(|(_, result)| result.is_orphaned());
             orphaned_versions.extend(orphans.map(|(entry, _)| entry.version));
-        } else if collector.has_recent_truncation(page.horizon) {
+        } else if page.horizon.has_truncation_time() {
             let entries = page.entries.iter().map(|entry| (name.clone(), entry.clone())).collect();
             let failed_votes = collector.select_failed_votes(repository, entries).await;
             orphaned_versions.extend(failed_votes.iter().map(|(_, entry)| entry.version));

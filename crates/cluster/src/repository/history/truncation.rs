@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use refquorum_replication::{Command, Selector, UpdateOutcome, Value};
-use refquorum_types::{RefName, RepositoryId};
+use refquorum_types::{ClusterVersion, RefName, RepositoryId};
 use smallvec::smallvec;
 
 use crate::replica_host::ReadOptions;
@@ -60,11 +60,8 @@ impl ConfirmedRepository {
         is_erasure: bool,
     ) -> Result<bool> {
         let (context, replicas) = (&self.repositories.context, &self.repositories.replicas);
-        let max_retention = context.config.retention;
         // An observed age can be far below the real one, so the regular expiry does not cover a longer retention either.
-        let retention = retention.filter(|retention| {
-            *retention < max_retention || (!context.deletes_by_date() && !max_retention.is_zero())
-        });
+        let retention = retention.filter(|_| !context.config.retention.is_zero());
         if retention.is_some() {
             // Every Prepare that follows the new horizon then finds the earlier updates applied.
             self.read_on_majority().await?;
@@ -83,15 +80,12 @@ impl ConfirmedRepository {
             let group = group.ok_or_else(Error::from_refused_update)?;
             min_horizon = min_horizon.advance_truncation_count(group.epoch);
         } else if let Some(retention) = retention {
-            context.measure_clocks().await;
-            if context.uses_running_time() {
-                let result = self.truncate_old_entries(retention, &mut is_truncated).await;
-                result.map_err(|error| convert_error(error, is_truncated))?;
-            } else {
-                let now = context.require_confirmed_time().await?;
-                context.check_truncation_by_date()?;
-                min_horizon = min_horizon.advance_times(now, retention);
+            if !context.uses_running_time() {
+                context.require_version(ClusterVersion::V7, "a collection with a retention above 0")?;
             }
+            context.measure_clocks().await;
+            let result = self.truncate_old_entries(retention, &mut is_truncated).await;
+            result.map_err(|error| convert_error(error, is_truncated))?;
         }
         self.raise_horizon(min_horizon, is_erasure)
             .await

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use refquorum_replication::{Guard, Rejection, TransactionId, UpdateOutcome};
-use refquorum_types::{ClusterVersion, ObjectId};
+use refquorum_types::ObjectId;
 
 use super::Update;
 use super::large_updates::UpdatePermit;
@@ -53,7 +53,7 @@ impl Update<'_> {
         if self.commands.is_empty() {
             return Ok(());
         }
-        context.require_expiry_date().await?;
+        context.require_change_date().await?;
         let permit = confirmed.admit_update(self.size, self.compute_max_growth()).await?;
         self.check_scope_limit(confirmed).await?;
         while !self.commands.is_empty() {
@@ -107,9 +107,7 @@ impl Update<'_> {
         commands.extend(permit.build_release_command());
         let mut request = snapshot.build_request(commands);
         request.update.attachment = attachment;
-        if context.has_version(ClusterVersion::V7) {
-            request.update.attached_oids = attached_oids;
-        }
+        request.update.attached_oids = attached_oids;
         request.update.actor = self
             .writer
             .actor_override

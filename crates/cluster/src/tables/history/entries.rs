@@ -369,20 +369,17 @@ pub(crate) fn visit_history_oids(
 
 /// The earliest start of the retention among some entries.
 #[derive(Default)]
-pub(crate) struct EarliestStart(Option<(RunningTime, SystemTime)>);
+pub(crate) struct EarliestStart(Option<RunningTime>);
 
 impl EarliestStart {
     pub fn add_entry(&mut self, entry: &HistoryEntry) {
-        let start = (entry.observed_at, entry.get_retention_start());
+        let start = entry.observed_at;
         self.0 = Some(self.0.map_or(start, |other| other.min(start)));
     }
 
     /// Returns the due time of the next collection, or `None` without entries.
     pub fn compute_due_time(&self, context: &NodeContext) -> Option<SystemTime> {
-        self.0.map(|(observed_at, date)| match context.deletes_by_date() {
-            true => context.compute_due_time_from_date(date),
-            false => context.compute_due_time(observed_at),
-        })
+        self.0.map(|observed_at| context.compute_due_time(observed_at))
     }
 }
 

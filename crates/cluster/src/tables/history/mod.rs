@@ -5,7 +5,6 @@ pub(crate) mod erasure_candidates;
 pub(crate) mod fallback_values;
 pub(crate) mod horizon_archive;
 pub(crate) mod table;
-pub(crate) mod version_6;
 
 use refquorum_types::RefName;
 

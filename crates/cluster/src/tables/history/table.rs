@@ -114,10 +114,7 @@ impl DerivedTable for HistoryTable {
     ) -> io::Result<()> {
         let entry = decode_entry(key, value)?;
         batch.put_key(key, &encode_entry(&entry, observed_at));
-        batch.schedule_collection(match context.uses_running_time() {
-            true => context.compute_expiry_time(observed_at),
-            false => context.compute_due_time_from_date(entry.time),
-        });
+        batch.schedule_collection(context.compute_expiry_time(observed_at));
         Ok(())
     }
 

@@ -25,7 +25,7 @@ pub(crate) const HORIZON_NAME: &str = "history-horizon";
 pub(crate) struct Horizon {
     /// For the entries of disk formats 2 and 3, in which a single clock has set both their times and this one.
     local_time: u64,
-    /// For all other entries. Only cluster version 6 raises it.
+    /// For all other entries. Only earlier releases raise it, in cluster version 6.
     cluster_time: u64,
     pub erasure_count: u64,
     /// The truncations with a retention of 0. Each removes the entries with a lower count, whatever any clock shows.
@@ -102,6 +102,7 @@ impl Horizon {
     }
 
     /// Returns the horizon after a truncation with `retention` at the cluster time `now`.
+    #[cfg(test)]
     pub fn advance_times(self, now: SystemTime, retention: Duration) -> Self {
         let time = now.checked_sub(retention).map_or(0, convert_to_nanoseconds);
         self.merge_horizon(Self { local_time: time, cluster_time: time, ..self })

@@ -78,10 +78,6 @@ impl Receipt {
     pub(crate) fn get_retention(&self) -> Duration {
         if self.kind == ReceiptKind::Landing { UNKEYED_LANDING_RETENTION } else { RECEIPT_RETENTION }
     }
-
-    pub(crate) fn is_expired(&self, now: SystemTime) -> bool {
-        self.time + RECEIPT_RETENTION <= now
-    }
 }
 
 fn convert_to_unix_seconds(time: SystemTime) -> i64 {

@@ -187,7 +187,7 @@ impl Repositories {
             },
         ];
         replicas.check_update_space(handle.id.group, RegisterChange::from_commands(&handle.id, &commands))?;
-        context.require_expiry_date().await?;
+        context.require_change_date().await?;
         replicas.confirm_revocations(&handle).await.map_err(|error| context.build_no_quorum_error(error))?;
         // Like other catalog operations, this continues after the expiry of its token.
         let (actor, token) = (context.build_actor(&credential), credential.get_revocation_key());
