@@ -369,10 +369,16 @@ async fn wait_for_callback(register: impl FnOnce(Callback)) {
 }
 
 fn run_index_compactor(engine: Arc<Engine>) {
+    const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
     let signal = &engine.index_compaction_signal;
     signal.notify_work();
     while signal.wait_for_work() {
-        match engine.index.compact_tables() {
+        let Some(strategy) = engine.index.select_compaction(&engine.space) else {
+            signal.pause_task(SPACE_POLL_INTERVAL).ok();
+            signal.notify_work();
+            continue;
+        };
+        match engine.index.compact_tables(strategy) {
             Ok(true) => signal.notify_work(),
             Ok(false) => {}
             Err(error) => engine.stop_after_error("cannot compact the index", error),

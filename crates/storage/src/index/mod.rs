@@ -5,6 +5,7 @@
 
 mod applier;
 mod compaction_pacing;
+mod compaction_space;
 mod indexer;
 pub mod keys;
 mod memtable;
@@ -19,12 +20,12 @@ use std::io;
 use std::ops::Bound;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 pub use applier::Applier;
 pub use indexer::{IndexQueue, run_indexer};
-use lsm_tree::compaction::Leveled;
+use lsm_tree::compaction::CompactionStrategy;
 use lsm_tree::config::{
     BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry, PinningPolicy,
 };
@@ -52,11 +53,12 @@ use crate::scheduler::sleep_thread;
 
 const MAX_OPEN_TABLE_COUNT: usize = 256;
 const READER_GRACE_PERIOD: Duration = Duration::from_millis(5);
-const TABLE_BYTES: u64 = 16 << 20;
 /// Compaction is not paced from this number of runs in level 0.
 const MAX_PACED_LEVEL_0_RUN_COUNT: usize = 8;
 /// Checkpoints wait for compaction from this number of runs in level 0.
 const MAX_LEVEL_0_RUN_COUNT: usize = 20;
+/// The same while the compaction lacks space, which only a checkpoint may free. The tree stores this count in a byte.
+const MAX_POSTPONED_LEVEL_0_RUN_COUNT: usize = 250;
 
 pub struct Index {
     tree: AnyTree,
@@ -69,6 +71,7 @@ pub struct Index {
     write_lock: Mutex<()>,
     pub writeback: TableWriteback,
     pacing: CompactionPacing,
+    is_compaction_postponed: AtomicBool,
 }
 
 impl Index {
@@ -125,6 +128,7 @@ impl Index {
             write_lock: Mutex::default(),
             writeback: TableWriteback::default(),
             pacing,
+            is_compaction_postponed: AtomicBool::new(false),
         })
     }
 
@@ -264,7 +268,11 @@ impl Index {
     }
 
     pub fn needs_compaction_first(&self) -> bool {
-        self.tree.l0_run_count() >= MAX_LEVEL_0_RUN_COUNT
+        self.tree.l0_run_count()
+            >= match self.is_compaction_postponed.load(Ordering::Relaxed) {
+                true => MAX_POSTPONED_LEVEL_0_RUN_COUNT,
+                false => MAX_LEVEL_0_RUN_COUNT,
+            }
     }
 
     /// Must be called at a record boundary. Pass the result to `flush_memtable`.
@@ -295,10 +303,9 @@ impl Index {
     }
 
     /// Runs one compaction and returns whether there was any to run.
-    pub fn compact_tables(&self) -> io::Result<bool> {
+    pub fn compact_tables(&self, strategy: Arc<dyn CompactionStrategy>) -> io::Result<bool> {
         // Holding the old version moves the deletion of its files out of the tree's lock.
         let old_version = self.tree.current_version();
-        let strategy = Arc::new(Leveled::default().with_table_target_size(TABLE_BYTES));
         let watermark = *self.visible_seqno.read();
         if let Err(error) = self.writeback.follow_writer(|| self.tree.compact(strategy, watermark)) {
             // The error does not tell whether a read or a write has failed.
