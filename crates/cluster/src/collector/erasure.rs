@@ -162,7 +162,7 @@ impl Collector {
             removed_count += self.collect_local_copy(repository, request.retention).await?;
         }
         if request.erases_bytes {
-            self.erase_local_bytes(request.repositories.clone()).await?;
+            self.erase_with_interrupted_forks(request.repositories.clone()).await?;
             for repository in &request.repositories {
                 let path = build_bundle_directory(&self.context.config.data_directory, repository);
                 if !list_paths(&path).is_ok_and(|bundles| bundles.is_empty()) {
@@ -305,7 +305,7 @@ impl Collector {
         }
         if let Ok(_guard) = handle.erasure_lock.try_lock() {
             self.collect_as_voter(handle, None).await?;
-            self.erase_local_bytes(vec![handle.id.clone()]).await?;
+            self.erase_with_interrupted_forks(vec![handle.id.clone()]).await.map_err(io::Error::other)?;
         }
         Ok(true)
     }

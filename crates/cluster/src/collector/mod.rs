@@ -6,6 +6,7 @@ pub(crate) mod erasure;
 pub(crate) mod expiry;
 pub(crate) mod fallback_values;
 pub(crate) mod history;
+mod interrupted_forks;
 pub(crate) mod receipts;
 pub(crate) mod register_ages;
 pub(crate) mod version_6;

@@ -38,12 +38,8 @@ impl ConfirmedRepository {
         if let Err(error) = self.record_erased_values(unstored_candidates).await {
             tracing::warn!(repository = ?self.get_id(), %error, "cannot record the erased values");
         }
-        let erasures =
-            result.map_err(|failures| Error::OutcomeUnknown(format!("{failures}; repeat the collection")))?;
-        let forks = self.repositories.erase_interrupted_forks(vec![self.get_id().clone()]).await;
-        forks.map(|forks| (erasures, forks)).map_err(|error| {
-            Error::OutcomeUnknown(format!("the check of the forks failed: {error}; repeat the collection"))
-        })
+        let result = self.repositories.complete_erasure(vec![self.get_id().clone()], result).await;
+        result.map_err(|cause| Error::OutcomeUnknown(format!("{cause}; repeat the collection")))
     }
 }
 

@@ -29,7 +29,7 @@ use refquorum_types::{RepositoryId, RepositoryName};
 
 use self::catalog::NameCache;
 pub use self::catalog::forks::ForkSource;
-pub use self::catalog::forks::erasure::{RelativeNames, Relatives, Serial};
+pub use self::catalog::forks::erasure::{RelativeNames, Relatives};
 pub use self::catalog::receipts::CatalogRequest;
 pub use self::catalog::renamed::RenamedPage;
 pub use self::catalog::{PurgeScope, RepositorySettings};
@@ -49,6 +49,7 @@ use crate::object_transfer::ObjectTransfer;
 use crate::replica_host::ReplicaHost;
 use crate::replica_host::intents::Intents;
 use crate::rpc::{Router, Service};
+pub use crate::tables::registers::fork_sources::Serial;
 use crate::{Credential, NodeContext, Result};
 
 /// Creates, finds and lists repositories.

@@ -3,8 +3,8 @@
 use refquorum_replication::{Selector, Value};
 use refquorum_types::{ClusterVersion, TransferState};
 
-use super::catalog::forks::erasure::{Serial, find_origin};
 use crate::tables::registers::catalog::FORK_SOURCES_NAME;
+use crate::tables::registers::fork_sources::{Serial, find_origin};
 use crate::tables::registers::horizon::{HORIZON_NAME, Horizon};
 use crate::{RefSnapshot, Repositories, Repository, Result};
 

@@ -300,10 +300,10 @@ impl Repositories {
                 .map_err(|error| build_erasure_error(name, format_args!("not erased: {error}")))?;
         }
         let erasure = self.collector.erase_garbage(purged.clone(), None).await;
-        erasure.map_err(|failures| build_erasure_error(name, failures))?;
-        let forks = self.erase_interrupted_forks(purged.clone()).await.map_err(|error| {
-            build_erasure_error(name, format_args!("the check of its forks failed: {error}"))
-        })?;
+        let (_, forks) = self
+            .complete_erasure(purged.clone(), erasure)
+            .await
+            .map_err(|cause| build_erasure_error(name, cause))?;
         let remove_records = async {
             self.record_purged_ids(credential, name, &purged).await?;
             for repository in &purged {

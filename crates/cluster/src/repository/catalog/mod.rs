@@ -27,7 +27,6 @@ use refquorum_types::{
 };
 
 pub use self::deletion::PurgeScope;
-use self::forks::erasure::Serial;
 use self::receipts::{CatalogRequest, CatalogResult};
 pub(super) use self::resolution::NameObservation;
 use super::Repositories;
@@ -36,6 +35,7 @@ use crate::tables::registers::catalog::{
     CatalogEntry, ENTRY_NAME, MutableSettings, ROOT_NAME, RepositoryState, Root, RootRecord,
     find_changed_default_branch,
 };
+use crate::tables::registers::fork_sources::Serial;
 use crate::tables::registers::records::read_stored_value;
 use crate::{Error, RefSnapshot, Repository, Result};
 

@@ -1,6 +1,7 @@
 //! The names and values of the internal registers, and the stored form of all registers.
 
 pub(crate) mod catalog;
+pub(crate) mod fork_sources;
 pub(crate) mod horizon;
 pub(crate) mod protected_refs;
 pub(crate) mod receipts;

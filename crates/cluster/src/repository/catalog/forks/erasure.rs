@@ -1,37 +1,31 @@
 //! Lets an erasure find the relatives of a repository, which may hold its objects.
 //!
-//! The register of a repository's sources starts with its origin: the first repository from which it descends through
-//! forks and restores. A repository without that register is its own origin. Relatives have the same origin.
-//! A restore stores the origin twice, which no chain of forks does: the restored repository is not a fork of it.
-//!
 //! No replica stores an object of a fork before the register of its sources is committed, and the commit is pinned in
 //! the source meanwhile. An erasure waits for the pins of what it removes, so afterwards a majority shows that register.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use refquorum_replication::Value;
-use refquorum_storage::Storage;
 use refquorum_types::{ClusterVersion, Epoch, GroupId, NodeId, RepositoryId, RepositoryKey, RepositoryName};
 use serde::{Deserialize, Serialize};
 
+use crate::collector::erasure::{ErasureFailures, ReplicaErasure};
 use crate::replica_host::register::{ReadRegister, SwapRegister};
 use crate::repository::catalog::refuse_if_unknown;
 use crate::repository::group_query::GroupResponse;
 use crate::repository::listing::CONCURRENT_CHECK_COUNT;
 use crate::rpc::{Rpc, RpcResult};
 use crate::tables::registers::catalog::{FORK_SOURCES_NAME, RepositoryState, Root};
-use crate::tables::registers::records::{read_stored_value, read_stored_votes};
+use crate::tables::registers::fork_sources::{
+    Serial, find_origin, find_serial, get_forked_sources, has_source,
+};
 use crate::{Credential, Error, Repositories, Repository, Result};
 
 const MAX_FORK_DEPTH: usize = 1000;
-
-pub type Serial = [u8; 12];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RelativeNames {
@@ -47,26 +41,6 @@ pub struct Relatives {
     pub forks: RelativeNames,
     /// The others with its origin, such as its sources and their forks.
     pub others: RelativeNames,
-}
-
-fn find_serial(repository: &RepositoryId) -> Option<Serial> {
-    match repository.key {
-        RepositoryKey::Git { serial, .. } => Some(serial),
-        RepositoryKey::System | RepositoryKey::CatalogEntry(_) => None,
-    }
-}
-
-/// Returns whether the stored register of the sources of `repository`, or a vote for it, has one of `serials`.
-fn has_source(storage: &Storage, repository: &RepositoryId, serials: &BTreeSet<Serial>) -> io::Result<bool> {
-    let has_serial = |value: &Option<Value>| {
-        let data = value.as_ref().and_then(Value::get_data);
-        data.is_some_and(|data| data.as_chunks().0.iter().any(|serial| serials.contains(serial)))
-    };
-    // The votes are read first, because a commit replaces a vote by the register.
-    let votes = read_stored_votes(storage, repository)?;
-    let mut writes = votes.iter().flat_map(|vote| &vote.transaction.writes);
-    Ok(writes.any(|write| write.name == *FORK_SOURCES_NAME && has_serial(&write.value))
-        || has_serial(&read_stored_value(storage, repository, &FORK_SOURCES_NAME)?))
 }
 
 /// Asks for the forks of `sources` by the receiver's stored state. Needs cluster version 7.
@@ -109,20 +83,6 @@ impl Rpc for FindForks {
     }
 }
 
-/// Returns the origin of `repository`, given the value of the register of its sources.
-pub(crate) fn find_origin(repository: &RepositoryId, sources: Option<&Bytes>) -> Serial {
-    let origin = sources.and_then(|sources| sources.first_chunk().copied());
-    origin.or(find_serial(repository)).expect("only a Git repository has an origin")
-}
-
-/// Returns the repositories from which the one with the register `sources` descends through forks alone.
-fn get_forked_sources(sources: &[u8]) -> &[Serial] {
-    match sources.as_chunks().0 {
-        [origin, repetition, later @ ..] if origin == repetition => later,
-        serials => serials,
-    }
-}
-
 impl Repositories {
     async fn read_fork_sources(&self, repository: &RepositoryId) -> Result<Option<Bytes>> {
         let read = ReadRegister { repository: repository.clone(), name: FORK_SOURCES_NAME.clone() };
@@ -158,6 +118,22 @@ impl Repositories {
         };
         // Only this request writes the register.
         self.replicas.swap_register(credential, swap).await.map(drop).map_err(refuse_if_unknown)
+    }
+
+    /// Erases the interrupted forks whatever the `result` of the erasure of `erased`. The error has the failures of both.
+    pub(crate) async fn complete_erasure(
+        self: &Arc<Self>,
+        erased: Vec<RepositoryId>,
+        result: Result<Vec<ReplicaErasure>, ErasureFailures>,
+    ) -> Result<(Vec<ReplicaErasure>, Relatives), String> {
+        match (result, self.erase_interrupted_forks(erased).await) {
+            (Ok(erasures), Ok(relatives)) => Ok((erasures, relatives)),
+            (Ok(_), Err(error)) => Err(format!("the check of the forks failed: {error}")),
+            (Err(failures), Ok(_)) => Err(failures.to_string()),
+            (Err(failures), Err(error)) => {
+                Err(format!("{failures}, and the check of the forks failed: {error}"))
+            }
+        }
     }
 
     /// Follows an erasure of `erased`. Erases the objects of the interrupted forks among their relatives, and returns the

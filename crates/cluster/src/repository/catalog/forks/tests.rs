@@ -5,6 +5,7 @@ use refquorum_git::{ObjectKind, PackData, PackWriter, hash_object};
 use refquorum_types::ObjectFormat;
 
 use super::*;
+use crate::collector::bundle_files::build_bundle_directory;
 use crate::object_transfer::fork_objects::MAX_CONCURRENT_FORK_COUNT;
 use crate::test_node::{TestNode, wait_until};
 use crate::{PurgeScope, RefUpdate, Relatives};
@@ -63,12 +64,10 @@ fn block_majority(replicas: &[Repository]) -> Vec<tokio::sync::SemaphorePermit<'
         .collect()
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn interrupted_fork_is_absent_and_an_erasure_of_the_source_removes_its_objects() {
-    let nodes = TestNode::start_cluster().await;
-    let replicas = TestNode::create_repository(&nodes).await;
+/// Returns a fork without a name, and its commit, which the first node has stored.
+async fn create_interrupted_fork(nodes: &[TestNode], replicas: &[Repository]) -> (RepositoryId, ObjectId) {
     let (source, repositories) = (&replicas[0], &replicas[0].repositories);
-    let (commit, permits) = (push_root_commit(source, b"secret").await, block_majority(&replicas));
+    let (commit, permits) = (push_root_commit(source, b"secret").await, block_majority(replicas));
     let wait_for_objects = async {
         let fork = wait_for_entry(repositories).await;
         wait_until("the coordinator has the objects", || has_object(&nodes[0], &fork, commit)).await;
@@ -79,6 +78,41 @@ async fn interrupted_fork_is_absent_and_an_erasure_of_the_source_removes_its_obj
         fork = wait_for_objects => fork,
     };
     drop(permits);
+    (fork, commit)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replica_that_has_missed_an_erasure_removes_the_objects_of_an_interrupted_fork() {
+    let nodes = TestNode::start_cluster().await;
+    let replicas = TestNode::create_repository(&nodes).await;
+    let (source, (fork, commit)) = (&replicas[0], create_interrupted_fork(&nodes, &replicas).await);
+    push_root_commit(source, b"harmless").await;
+    let confirmed = source.confirm_write(Credential::for_node()).await.unwrap();
+    confirmed.truncate_history(Some(Duration::ZERO), true).await.unwrap();
+    assert!(source.repositories.collector.complete_missed_erasure(&source.handle).await.unwrap());
+    assert!(!has_object(&nodes[0], &fork, commit));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn failed_erasure_removes_the_objects_of_an_interrupted_fork() {
+    let nodes = TestNode::start_cluster().await;
+    let replicas = TestNode::create_repository(&nodes).await;
+    let (source, (fork, commit)) = (&replicas[0], create_interrupted_fork(&nodes, &replicas).await);
+    let directory = build_bundle_directory(&nodes[4].cluster.context.config.data_directory, source.get_id());
+    std::fs::create_dir_all(directory.join("unnamed.bundle")).unwrap();
+    let purge =
+        source.repositories.purge_repositories(Credential::for_node(), source.get_name(), PurgeScope::All);
+    let message = purge.await.unwrap_err().to_string();
+    assert!(message.contains("not erased from e ("), "message={message}");
+    assert!(!nodes.iter().any(|node| has_object(node, &fork, commit)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn interrupted_fork_is_absent_and_an_erasure_of_the_source_removes_its_objects() {
+    let nodes = TestNode::start_cluster().await;
+    let replicas = TestNode::create_repository(&nodes).await;
+    let (source, repositories) = (&replicas[0], &replicas[0].repositories);
+    let (fork, commit) = create_interrupted_fork(&nodes, &replicas).await;
     let result = repositories.find_repository(&get_fork_name()).await;
     assert!(matches!(result, Err(Error::RepositoryNotFound(_))), "result={result:?}");
 
