@@ -12,7 +12,7 @@ use refquorum_replication::Value;
 use refquorum_storage::Storage;
 use refquorum_types::{RepositoryId, RepositoryKey};
 
-use super::catalog::FORK_SOURCES_NAME;
+use super::catalog::{FORK_SOURCES_NAME, read_stored_root};
 use super::records::{read_stored_value, read_stored_votes};
 
 pub type Serial = [u8; 12];
@@ -39,6 +39,12 @@ pub(crate) fn has_source(
     let mut writes = votes.iter().flat_map(|vote| &vote.transaction.writes);
     Ok(writes.any(|write| write.name == *FORK_SOURCES_NAME && has_serial(&write.value))
         || has_serial(&read_stored_value(storage, repository, &FORK_SOURCES_NAME)?))
+}
+
+/// Returns whether `repository` is a fork without stored sources, as after a recovery of a fork of release 0.7.0.
+pub(crate) fn lacks_sources(storage: &Storage, repository: &RepositoryId) -> io::Result<bool> {
+    Ok(read_stored_value(storage, repository, &FORK_SOURCES_NAME)?.is_none()
+        && read_stored_root(storage, repository)?.get_record().is_some_and(|record| record.entry.is_fork))
 }
 
 /// Returns the origin of `repository`, given the value of the register of its sources.

@@ -21,7 +21,7 @@ use crate::repository::listing::CONCURRENT_CHECK_COUNT;
 use crate::rpc::{Rpc, RpcResult};
 use crate::tables::registers::catalog::{FORK_SOURCES_NAME, RepositoryState, Root};
 use crate::tables::registers::fork_sources::{
-    Serial, find_origin, find_serial, get_forked_sources, has_source,
+    Serial, find_origin, find_serial, get_forked_sources, has_source, lacks_sources,
 };
 use crate::{Credential, Error, Repositories, Repository, Result};
 
@@ -48,7 +48,7 @@ pub struct Relatives {
 pub(crate) struct FindForks {
     sources: Vec<RepositoryId>,
     /// Searches all groups, and also returns the repositories with the serials of `sources`. A restored repository
-    /// can be in any group. Needs cluster version 8.
+    /// can be in any group. In their groups, it also returns the forks without sources. Needs cluster version 8.
     #[serde(with = "refquorum_types::added_field")]
     searches_all_groups: bool,
 }
@@ -72,6 +72,9 @@ impl Rpc for FindForks {
                     let Some(serial) = find_serial(&repository) else { continue };
                     if (self.searches_all_groups && serials.contains(&serial))
                         || has_source(&storage, &repository, &serials)?
+                        || (self.searches_all_groups
+                            && source_groups.contains(group)
+                            && lacks_sources(&storage, &repository)?)
                     {
                         forks.push(repository);
                     }

@@ -30,7 +30,7 @@ use super::{MAX_ATTEMPT_COUNT, RepositorySettings, build_contention_error, refus
 use crate::object_transfer::fork_objects::ForkContent;
 use crate::replica_host::register_space::RegisterChange;
 use crate::tables::registers::catalog::{
-    CatalogEntry, MutableSettings, ROOT_NAME, RepositoryState, Root, RootRecord,
+    CatalogEntry, FORK_SOURCES_NAME, MutableSettings, ROOT_NAME, RepositoryState, Root, RootRecord,
 };
 use crate::{Credential, Error, Repositories, Repository, Result};
 
@@ -113,7 +113,7 @@ impl Repositories {
         };
         let staging = StageFork { source: source.get_id().clone(), fork: fork.clone(), content };
         let mut staging = Some(async {
-            self.record_fork_sources(credential, &fork, serials).await?;
+            self.record_fork_sources(credential, &fork, serials.clone()).await?;
             self.stage_fork(staging).await
         });
         let (mut root, mut pins) =
@@ -152,7 +152,7 @@ impl Repositories {
                 receipt: request.build_receipt(name),
             };
             let result = CatalogResult::from_record(&record);
-            if is_swapped && self.commit_fork(credential, &root, record, *commit).await? {
+            if is_swapped && self.commit_fork(credential, &root, record, *commit, &serials).await? {
                 return Ok(result);
             }
             free_name = self.prepare_entry_replacement(credential, name).await?;
@@ -162,18 +162,20 @@ impl Repositories {
         Err(build_contention_error(name))
     }
 
-    /// Writes the root and the default branch. Returns false if another request for the name has rewritten the root.
+    /// Writes the root, the default branch, and again the sources. Returns false if another request for the name has rewritten the root.
     async fn commit_fork(
         &self,
         credential: Credential,
         old_root: &ObservedRoot,
         record: RootRecord,
         commit: ObjectId,
+        serials: &[u8],
     ) -> Result<bool> {
         let (context, replicas) = (self.context.clone(), &self.replicas);
         let handle = replicas.open_voting_replica(&old_root.repository).await.map_err(|_| Error::Moved)?;
         let (branch, nonce) = (record.entry.default_branch.clone(), context.environment.generate_random());
         let root = encode_value(&Root::Recorded { record: Box::new(record), nonce });
+        let sources = Some(Value::Data(serials.to_vec().into()));
         let commands = vec![
             Command {
                 name: ROOT_NAME.clone(),
@@ -185,6 +187,8 @@ impl Repositories {
                 expected: None,
                 new: Some(Value::Object(RefTarget { oid: commit, peeled: None })),
             },
+            // No replica then has the fork without its sources, so no recovery separates them.
+            Command { name: FORK_SOURCES_NAME.clone(), expected: sources.clone(), new: sources },
         ];
         replicas.check_update_space(handle.id.group, RegisterChange::from_commands(&handle.id, &commands))?;
         context.require_change_date().await?;

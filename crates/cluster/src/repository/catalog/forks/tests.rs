@@ -7,6 +7,7 @@ use refquorum_types::ObjectFormat;
 use super::*;
 use crate::collector::bundle_files::build_bundle_directory;
 use crate::object_transfer::fork_objects::MAX_CONCURRENT_FORK_COUNT;
+use crate::replica_host::register::SwapRegister;
 use crate::test_node::{TestNode, wait_until};
 use crate::{PurgeScope, RefUpdate, Relatives};
 
@@ -149,4 +150,35 @@ async fn fork_in_progress_loses_its_name_to_a_creation_and_survives_a_fence() {
             source.repositories.open_repository(&name, 0).await.unwrap().read_all_refs().await.unwrap();
         assert_eq!(refs.get_ref("refs/heads/main").map(|target| target.oid), (!is_created).then_some(commit));
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn transaction_of_a_fork_includes_its_sources() {
+    let nodes = TestNode::start_cluster().await;
+    let source = TestNode::create_repository(&nodes).await.remove(0);
+    create_fork(&source, push_root_commit(&source, b"secret").await).await.unwrap();
+    let fork = source.repositories.open_repository(&get_fork_name(), 0).await.unwrap();
+    let registers = fork.read_root_and_erasure_version().await.unwrap().0.0;
+    let get_transaction = |name: &RefName| registers.get_register(name.as_str()).unwrap().transaction;
+    assert_eq!(get_transaction(&FORK_SOURCES_NAME), get_transaction(&ROOT_NAME));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn erasure_names_a_fork_that_has_lost_its_sources() {
+    let nodes = TestNode::start_cluster().await;
+    let replicas = TestNode::create_repository(&nodes).await;
+    let (source, repositories, credential) =
+        (&replicas[0], &replicas[0].repositories, Credential::for_node());
+    create_fork(source, push_root_commit(source, b"secret").await).await.unwrap();
+    let deletion = SwapRegister {
+        repository: wait_for_entry(repositories).await,
+        name: FORK_SOURCES_NAME.clone(),
+        expected: Some(repositories.list_fork_sources(source).await.unwrap().into()),
+        new: None,
+        removes_descendants: false,
+    };
+    assert!(repositories.replicas.swap_register(credential, deletion).await.unwrap());
+    let relatives =
+        repositories.purge_repositories(credential, source.get_name(), PurgeScope::All).await.unwrap();
+    assert_eq!(relatives.others.live, [get_fork_name()].into());
 }
