@@ -74,6 +74,13 @@ impl Rpc for FindBundles {
     type Response = Vec<String>;
 
     async fn execute(self, collector: &Arc<Collector>, _caller: NodeId) -> RpcResult<Vec<String>> {
+        let (map, view) = (collector.context.require_map()?, collector.context.membership.get_view());
+        // The bundles of a group precede the removal of its data, so this check precedes the listing.
+        if let Some((group, _)) =
+            view.state.occupancies.iter().find(|(group, own)| own.is_obsolete(&map, **group))
+        {
+            return Err(format!("it has yet to save the excluded data of group {}", group.0).into());
+        }
         let data_directory = collector.context.config.data_directory.clone();
         let find_bundles = move || {
             let ignored_directory =
@@ -97,7 +104,7 @@ impl Rpc for FindBundles {
 }
 
 impl Collector {
-    /// Fails if a responsive node cannot list its bundles, has one of `purged_ids`, or has one under `name` other than of
+    /// Fails if a node cannot list its bundles, has one of `purged_ids`, or has one under `name` other than of
     /// `live_repository`. A node can save one after a purge has removed the catalog entry.
     pub(crate) async fn check_bundles_of_name(
         self: &Arc<Self>,
@@ -108,8 +115,9 @@ impl Collector {
         let map = self.context.require_map()?;
         let request = FindBundles { name: name.clone(), purged_ids, ignored_repository: live_repository };
         let mut nodes = Vec::from_iter(&map.nodes);
+        // Only a recovery causes bundles, so until then an unresponsive node has none.
         nodes.retain(|node| {
-            self.context.is_node_responsive(node.id)
+            (self.context.is_node_responsive(node.id) || !map.recoveries.is_empty())
                 && !self.context.lacks_peer_support(node.id, ClusterVersion::V7)
         });
         let calls: Vec<_> = nodes.iter().map(|node| self.call_node(node.id, request.clone())).collect();

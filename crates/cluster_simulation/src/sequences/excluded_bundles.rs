@@ -257,3 +257,20 @@ fn repeated_purge_reports_a_bundle_that_was_saved_after_it() {
         Ok(())
     });
 }
+
+#[test]
+fn purge_reports_a_stopped_node_after_a_recovery() {
+    run_sequence(&[], 1, async |simulation| {
+        simulation.push_commit("east-1", REPOSITORY, true).await?;
+        simulation.exclude_east_1(&["east-2", "west-1"]).await;
+        simulation.settle_cluster().await?;
+        sleep(REACTION_TIME).await;
+        let message = simulation.get_purge_error("simulation/absent").await;
+        assert!(!message.contains("bundles"), "message={message}");
+        simulation.get_machine("east-1").kill_process();
+        sleep(REACTION_TIME).await;
+        let message = simulation.get_purge_error("simulation/absent").await;
+        assert!(message.contains("once east-1 can list its bundles"), "message={message}");
+        Ok(())
+    });
+}
