@@ -40,6 +40,8 @@ pub struct Engine {
     pub index_compaction_signal: Signal,
     pub scrub_signal: Signal,
     pub erasure_lock: BlockingLock,
+    /// Admits one fork at a time to list the commits of a segment, which takes memory outside any budget.
+    pub segment_walk_lock: BlockingLock,
     pub removed_object_count: AtomicU64,
     pub scrubbed_bytes: AtomicU64,
 }
@@ -144,6 +146,7 @@ impl Engine {
             index_compaction_signal: Signal::default(),
             scrub_signal: Signal::default(),
             erasure_lock: BlockingLock::default(),
+            segment_walk_lock: BlockingLock::default(),
             removed_object_count: AtomicU64::new(0),
             scrubbed_bytes: AtomicU64::new(0),
         };

@@ -179,6 +179,33 @@ impl UnpackedCommits {
         }
     }
 
+    /// Like [`Self::list_commits`], but returns `None` without a walk in the segments unless `tip` reaches all of them.
+    pub fn list_following_commits(
+        reader: &ObjectReader<'_>,
+        history: &dyn PackedHistory,
+        tip: ObjectId,
+    ) -> Result<Option<Self>> {
+        let segment_count = history.get_segments().len();
+        let result = Self::walk_commits(reader, history, segment_count, tip)?;
+        Ok((result.segment_count == segment_count).then_some(result))
+    }
+
+    /// Returns the `segment_count` of [`Self::list_commits`]. It reads no commit of the first segment.
+    pub fn count_reached_segments(
+        reader: &ObjectReader<'_>,
+        history: &dyn PackedHistory,
+        tip: ObjectId,
+    ) -> Result<usize> {
+        let mut segment_count = history.get_segments().len();
+        while segment_count > 0 {
+            match Self::walk_commits(reader, history, segment_count, tip)?.segment_count {
+                reached_count if reached_count == segment_count => break,
+                reached_count => segment_count = reached_count,
+            }
+        }
+        Ok(segment_count)
+    }
+
     /// Stops at the first `segment_count` segments. If `tip` does not reach the tip of the last, the result has only
     /// a lower `segment_count` to try.
     fn walk_commits(

@@ -31,11 +31,9 @@ impl ObjectStore {
         let reader = source.get_reader();
         let list_commits = || {
             let packs = self.load_packs()?;
-            let commits =
-                UnpackedCommits::list_commits(&reader, &*packs, commit).map_err(convert_git_error)?;
-            io::Result::Ok(
-                (commits.segment_count == packs.manifest.count_segments()).then_some((packs, commits)),
-            )
+            let walk_source = MaintenanceSource::for_commit_walk(self);
+            let commits = UnpackedCommits::list_following_commits(&walk_source.get_reader(), &*packs, commit);
+            io::Result::Ok(commits.map_err(convert_git_error)?.map(|commits| (packs, commits)))
         };
         let plan_segment = |commits: &mut UnpackedCommits, packs: &PackSet, limit| {
             commits.plan_segment(&reader, packs, limit).map_err(convert_git_error)
@@ -78,9 +76,16 @@ impl ObjectStore {
             } else if packs.manifest.count_segments() == 0 {
                 return Ok(0);
             }
-            let source = MaintenanceSource::new(donor, Urgency::Immediate);
-            let commits = UnpackedCommits::list_commits(&source.get_reader(), packs, commit);
-            Ok(commits.map_err(convert_git_error)?.segment_count)
+            let source = MaintenanceSource::for_commit_walk(donor);
+            let reader = source.get_reader();
+            if UnpackedCommits::list_following_commits(&reader, packs, commit)
+                .map_err(convert_git_error)?
+                .is_some()
+            {
+                return Ok(packs.manifest.count_segments());
+            }
+            let _guard = self.engine.segment_walk_lock.lock();
+            UnpackedCommits::count_reached_segments(&reader, packs, commit).map_err(convert_git_error)
         };
         self.link_segments(donor, Some(branch.clone()), count_segments, |_| true)
     }

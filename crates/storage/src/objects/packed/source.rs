@@ -15,6 +15,8 @@ use crate::packs::{PackSet, PackedEntry};
 
 const OBJECT_CACHE_BYTES: u64 = 128 << 20;
 const MAX_RECENT_ENTRY_COUNT: usize = 1 << 16;
+const WALK_CACHE_BYTES: u64 = 2 << 20;
+const MAX_WALK_ENTRY_COUNT: usize = 256;
 /// The interval of the check for a shutdown, and of [`MaintenanceSource::shrink_untraced_roots`].
 const STEPS_PER_CHECK: usize = 1024;
 
@@ -31,11 +33,25 @@ pub(super) struct MaintenanceSource<'a> {
 
 impl<'a> MaintenanceSource<'a> {
     pub(super) fn new(store: &'a ObjectStore, urgency: Urgency) -> Self {
+        Self::with_cache_sizes(store, urgency, OBJECT_CACHE_BYTES, MAX_RECENT_ENTRY_COUNT)
+    }
+
+    /// For a request that reads each commit once. Its caches hold only the recent delta bases.
+    pub(super) fn for_commit_walk(store: &'a ObjectStore) -> Self {
+        Self::with_cache_sizes(store, Urgency::Immediate, WALK_CACHE_BYTES, MAX_WALK_ENTRY_COUNT)
+    }
+
+    fn with_cache_sizes(
+        store: &'a ObjectStore,
+        urgency: Urgency,
+        cache_bytes: u64,
+        entry_count: usize,
+    ) -> Self {
         Self {
             store,
             pacer: store.engine.write_load.create_pacer(urgency),
-            object_cache: ObjectCache::new(OBJECT_CACHE_BYTES),
-            recent_entries: Cache::new(MAX_RECENT_ENTRY_COUNT),
+            object_cache: ObjectCache::new(cache_bytes),
+            recent_entries: Cache::new(entry_count),
             step_count: AtomicUsize::new(0),
             packed_roots: None,
         }
