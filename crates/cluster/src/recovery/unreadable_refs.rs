@@ -18,6 +18,7 @@ use super::reverted_values::{Findings, RefValue};
 use crate::RelatedRefsAction;
 use crate::membership::MembershipDriver;
 use crate::replica_host::ReplicaHandle;
+use crate::repository::history::confirmed_erasures::CONFIRMED_ERASURES_NAME;
 use crate::repository::history::erased_values::ERASED_VALUES_NAME;
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::history::entries::{build_key, decode_entry};
@@ -167,8 +168,10 @@ impl Rpc for CheckRefs {
             values.insert(name, value.unwrap_or_default());
         }
         // A lost value may have shared objects with an erased one, of which only an excluded node has intact copies.
-        if !findings.lost_oids.is_empty() && findings.registers.get_register(ERASED_VALUES_NAME).is_some() {
-            values.insert(RefName::from_trusted(ERASED_VALUES_NAME), KeptValue::default());
+        for name in [ERASED_VALUES_NAME, CONFIRMED_ERASURES_NAME] {
+            if !findings.lost_oids.is_empty() && findings.registers.get_register(name).is_some() {
+                values.insert(RefName::from_trusted(name), KeptValue::default());
+            }
         }
         Ok((report, ReversionPlan { values, lost_oids: findings.lost_oids }))
     }

@@ -33,10 +33,17 @@ impl ConfirmedRepository {
     ) -> Result<(Vec<ReplicaErasure>, Relatives)> {
         let unstored_candidates = self.store_erasure_candidates().await?;
         self.truncate_history(retention, true).await?;
+        let keeps_history = !retention.unwrap_or(self.repositories.context.config.retention).is_zero();
+        let erasure = self.describe_erasure().filter(|_| !keeps_history);
         let result = self.repositories.collector.erase_garbage(vec![self.get_id().clone()], retention).await;
-        // A full disk can refuse this write, and must not prevent an erasure.
+        // A full disk can refuse these writes, and must not prevent an erasure.
         if let Err(error) = self.record_erased_values(unstored_candidates).await {
             tracing::warn!(repository = ?self.get_id(), %error, "cannot record the erased values");
+        }
+        if let Some(erasure) = erasure.filter(|_| result.is_ok())
+            && let Err(error) = self.record_confirmed_erasure(erasure).await
+        {
+            tracing::warn!(repository = ?self.get_id(), %error, "cannot record the erasure");
         }
         let result = self.repositories.complete_erasure(vec![self.get_id().clone()], result).await;
         result.map_err(|cause| Error::OutcomeUnknown(format!("{cause}; repeat the collection")))

@@ -1,6 +1,6 @@
 //! Keeps the refs that an erasure has removed out of the bundles of excluded data.
 //!
-//! A value is omitted only if an erasure has recorded its removal. Any other may be the only copy of an acknowledged
+//! A value is omitted only if an erasure has recorded its removal, or has followed all local updates. Any other may be the only copy of an acknowledged
 //! update, so it is saved and reported. See `journal/bugs/b254-excluded-bundles-and-erasure.md`.
 
 use std::collections::BTreeSet;
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::excluded_data::{BundleRefs, list_values};
 use crate::membership::MembershipDriver;
+use crate::repository::history::confirmed_erasures::ExcludedReplica;
 use crate::repository::history::erased_values::{hash_value, list_erased_values};
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::tables::erasure_counts::read_collected_count;
@@ -36,11 +37,7 @@ impl Rpc for FindErasedValues {
 
     async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Self::Response> {
         let Self(repository, values) = self;
-        let (reader, id) = (driver.clone(), repository.clone());
-        let mut registers = Registers::default();
-        registers.merge_registers(
-            driver.context.run_blocking(move || reader.read_seat_copy(&id)).await?.registers,
-        );
+        let registers = driver.read_copied_registers(&repository).await?;
         let erasure_count = Horizon::from_registers(&registers).erasure_count;
         let hashes =
             Vec::from_iter(values.iter().map(|(name, version, oid)| hash_value(name, *version, *oid)));
@@ -63,6 +60,25 @@ impl Rpc for FindErasedValues {
     }
 }
 
+/// Asks whether an erasure has followed all updates of the caller's data, and the receiver has those and can read all
+/// values of the repository. Needs cluster version 8.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindLaterErasure(RepositoryId, ExcludedReplica);
+
+impl Rpc for FindLaterErasure {
+    const PATH: &'static str = "/find-later-erasure";
+    const TIMEOUT: Duration = FindErasedValues::TIMEOUT;
+    type Service = MembershipDriver;
+    type Response = bool;
+
+    async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<bool> {
+        let Self(repository, replica) = self;
+        let registers = driver.read_copied_registers(&repository).await?;
+        Ok(replica.precedes_confirmed_erasure(&registers)?
+            && driver.verify_and_repair_values(&repository, registers).await?)
+    }
+}
+
 /// Verifies the objects of the refs and of the history. Blocks.
 fn can_read_all_values(
     storage: &Storage,
@@ -79,6 +95,32 @@ fn can_read_all_values(
 }
 
 impl MembershipDriver {
+    async fn read_copied_registers(self: &Arc<Self>, repository: &RepositoryId) -> io::Result<Registers> {
+        let (driver, id, mut registers) = (self.clone(), repository.clone(), Registers::default());
+        registers
+            .merge_registers(self.context.run_blocking(move || driver.read_seat_copy(&id)).await?.registers);
+        Ok(registers)
+    }
+
+    /// Returns whether `member` proves that the local data of `repository` has only values that it has or that an erasure
+    /// has dropped.
+    pub(super) async fn has_later_erasure(
+        self: &Arc<Self>,
+        repository: &RepositoryId,
+        member: Option<NodeId>,
+    ) -> RpcResult<bool> {
+        let (view, member) = (
+            self.context.membership.get_view(),
+            member.filter(|_| self.context.has_version(ClusterVersion::V8)),
+        );
+        let Some((member, occupancy)) = member.zip(view.state.occupancies.get(&repository.group)) else {
+            return Ok(false);
+        };
+        let replica =
+            ExcludedReplica::new(occupancy, Horizon::read_stored(&self.context.storage, repository)?);
+        Ok(self.call_node(member, FindLaterErasure(repository.clone(), replica)).await?)
+    }
+
     /// Returns whether this replica can read all values after it has repaired their objects from the other members.
     async fn verify_and_repair_values(
         self: &Arc<Self>,

@@ -183,6 +183,9 @@ impl MembershipDriver {
             let (member, repositories) =
                 self.list_differing_repositories(map, CompareRefs { group, generation, hashes }).await?;
             for repository in repositories {
+                if self.has_later_erasure(&repository, member).await? {
+                    continue;
+                }
                 let (mut refs, may_have_erased_objects) =
                     self.list_unerased_refs(&repository, member).await?;
                 refs.extend(self.list_excluded_values(&repository, member).await?);

@@ -20,6 +20,7 @@ use crate::rpc::Router;
 
 pub(crate) fn add_routes(driver: &Arc<MembershipDriver>, router: &mut Router) {
     router.add_rpc::<erased_refs::FindErasedValues>(driver);
+    router.add_rpc::<erased_refs::FindLaterErasure>(driver);
     router.add_rpc::<excluded_data::CompareRefs>(driver);
     router.add_rpc::<excluded_history::FindKnownEntries>(driver);
     router.add_rpc::<export::ExportPacks>(driver);

@@ -77,6 +77,52 @@ fn bundle_omits_a_value_that_was_erased_before_the_recovery() {
 }
 
 #[test]
+fn bundle_omits_a_value_whose_entry_was_purged_before_the_erasure() {
+    run_sequence(&[], 1, async |simulation| {
+        let erased_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
+        sleep(REACTION_TIME).await;
+        simulation.get_machine("east-1").create_image();
+        simulation.push_commit("east-1", REPOSITORY, true).await?;
+        for name in FOUNDER_NAMES {
+            simulation.collect_with_retention(name, Some(Duration::ZERO)).await.unwrap();
+        }
+        simulation.erase_garbage().await?;
+        simulation.exclude_east_1(&["east-2", "west-1"]).await;
+        simulation.get_machine("east-1").restore_random_image(Scope::DataDirectory);
+        simulation.settle_cluster().await?;
+        assert!(!simulation.has_bundled_ref(&erased_oid));
+        Ok(())
+    });
+}
+
+#[test]
+fn bundle_keeps_a_lost_update_after_a_confirmed_erasure() {
+    for is_erased_first in [true, false] {
+        run_sequence(&[], 1, async move |simulation| {
+            simulation.push_commit("east-1", REPOSITORY, true).await?;
+            if is_erased_first {
+                simulation.erase_garbage().await?;
+            }
+            sleep(REACTION_TIME).await;
+            simulation.apply_to_machines(&["west-2", "far-1"], Machine::kill_process);
+            let excluded_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
+            simulation.get_machine("east-1").create_image();
+            simulation.exclude_east_1(&["east-2", "west-1"]).await;
+            if !is_erased_first {
+                simulation.erase_machines(&["east-1"]);
+                simulation.settle_cluster().await?;
+                simulation.erase_garbage().await?;
+                simulation.get_machine("east-1").kill_process();
+                simulation.get_machine("east-1").restore_random_image(Scope::DataDirectory);
+            }
+            simulation.settle_cluster().await?;
+            assert!(simulation.has_bundled_ref(&excluded_oid), "is_erased_first={is_erased_first}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn bundle_omits_a_value_whose_first_erasure_has_missed_a_replica() {
     run_sequence(&[], 1, async |simulation| {
         let erased_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;

@@ -188,6 +188,15 @@ impl ConfirmedRepository {
         Ok(())
     }
 
+    /// Succeeds once every member has all updates that were acknowledged before the call, with their objects.
+    pub(super) async fn confirm_completeness(&self) -> RpcResult<()> {
+        let (context, replicas) = (&self.repositories.context, &self.repositories.replicas);
+        let members = Vec::from_iter(context.require_map()?.list_members(self.handle.id.group));
+        let call_member = |node| replicas.call_node(node, ConfirmCompleteness(self.handle.id.clone()));
+        try_join_all(Vec::from_iter(members.into_iter().map(call_member))).await?;
+        Ok(())
+    }
+
     /// Records the `values` that are replaced, and whose objects the local replica has removed. Returns their hashes.
     async fn record_candidates(&self, mut values: BTreeSet<ErasureCandidate>) -> RpcResult<BTreeSet<u64>> {
         let (handle, recovery_epoch) =
@@ -219,10 +228,7 @@ impl ConfirmedRepository {
             return Ok(BTreeSet::new());
         }
         // A recovery from any replica with the record then has the refs that reach the ancestors of these values.
-        let (context, replicas) = (&self.repositories.context, &self.repositories.replicas);
-        let members = Vec::from_iter(context.require_map()?.list_members(self.handle.id.group));
-        let call_member = |node| replicas.call_node(node, ConfirmCompleteness(self.handle.id.clone()));
-        try_join_all(Vec::from_iter(members.into_iter().map(call_member))).await?;
+        self.confirm_completeness().await?;
         let build_data = async |old: Option<Value>| {
             let mut values = new_values.clone();
             if let Some(data) = old.as_ref().and_then(Value::get_data) {

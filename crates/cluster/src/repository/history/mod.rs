@@ -1,6 +1,7 @@
 //! The values that refs had within the retention period. They keep their objects, so that a forced update or a
 //! deletion can be undone. Three seats hold each of them; see `docs/history.md`.
 
+pub(crate) mod confirmed_erasures;
 pub(crate) mod erased_values;
 #[cfg(test)]
 mod expiry_tests;
