@@ -217,6 +217,26 @@ fn erasure_names_restored_relatives_and_prints_commands_that_keep_live_repositor
 }
 
 #[test]
+fn erasure_names_an_existing_repository_into_which_a_fork_was_restored() {
+    let (cluster, directory) = (TestCluster::start_private(&["--set=group_count=8"]), create_directory());
+    let (source, path) = (cluster.create_remote(), directory.path().display());
+    source.create_commit(EAST_1, &build_file_commit(MAIN, None, "secret"));
+    let restored = create_fork(&source, "restored", "HEAD");
+    cluster.run_admin(&format!("repo export {path} {}", restored.name));
+    cluster.run_admin(&format!("repo purge {}", restored.name));
+    cluster.run_admin(&format!("repo create {}", restored.name));
+    cluster.run_admin(&format!("repo restore {path}"));
+    let nested = create_fork(&restored, "nested", "HEAD");
+    for (remote, expected) in [
+        (&source, json!([[], [restored.name, nested.name]])),
+        (&restored, json!([[nested.name], [source.name]])),
+    ] {
+        let result = remote.call_api(EAST_1, "POST", "/gc", &json!({"erase": true})).expect_json(200);
+        assert_eq!(json!([result["forks"], result["relatives"]]), expected);
+    }
+}
+
+#[test]
 fn purge_lists_a_restored_repository_and_its_fork_only_as_relatives() {
     let (cluster, directory) = (TestCluster::start_private(&[]), create_directory());
     let (remote, path) = (cluster.create_remote(), directory.path().display());

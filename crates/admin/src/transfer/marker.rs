@@ -94,6 +94,19 @@ impl<'a> TransferMarker<'a> {
         }
     }
 
+    /// Makes an existing repository a relative of the exported one.
+    pub fn add_origin(&self, description: &RepositoryDescription) -> Result<()> {
+        let origin_id = self.recorded_settings.and_then(|settings| settings.origin_id.as_ref());
+        if origin_id.is_none() || origin_id == description.origin_id.as_ref() {
+            return Ok(());
+        }
+        match self.client.send_settings(self.name, &json!({"origin_id": origin_id})) {
+            // The cluster version is below 8.
+            Err(error) if super::push::is_rejected_with(&error, "origin_id") => Ok(()),
+            result => result.map(drop),
+        }
+    }
+
     /// Returns false if the mark `restoring` would let a repetition add a setting, which needs `--overwrite`. Any import
     /// would clear the other mark.
     pub fn can_mark_repository(&self, description: &RepositoryDescription) -> bool {

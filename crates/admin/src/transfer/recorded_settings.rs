@@ -14,7 +14,7 @@ pub(super) struct RecordedSettings {
     pub write_rules: Option<WriteRules>,
     #[serde(default)]
     pub allow_fsck_errors: bool,
-    /// `None` if the repository is its own origin, or for an export of a release up to 0.7.0. Only a creation sets it.
+    /// `None` if the repository is its own origin, or for an export of a release up to 0.7.0. An existing repository gets it as a further one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub origin_id: Option<String>,
 }

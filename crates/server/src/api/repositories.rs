@@ -227,6 +227,10 @@ struct UpdateRepositoryRequest {
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(nullable = false)]
     read_only: Option<bool>,
+    /// The `origin_id` of a repository whose objects this one will get, as in a restore. Their erasures then name each other. Needs cluster version 8.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[schema(nullable = false)]
+    origin_id: Option<String>,
     /// The request gets 409 `stale_settings` unless this is the repository's `settings_version`.
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(nullable = false)]
@@ -264,6 +268,10 @@ pub(crate) async fn update_repository(call: &Call<'_>, name: &str) -> Result<Res
     if request.read_only == Some(true) {
         call.server.cluster.context.require_version(ClusterVersion::V7, "read_only")?;
     }
+    let origin = request.origin_id.as_deref().map(parse_origin_id).transpose()?;
+    if origin.is_some() {
+        call.server.cluster.context.require_version(ClusterVersion::V8, "origin_id")?;
+    }
     let edit_settings = |settings: &mut MutableSettings| {
         if let Some(patterns) = &patterns {
             settings.protected_refs = ProtectedRefs::new(patterns);
@@ -279,6 +287,13 @@ pub(crate) async fn update_repository(call: &Call<'_>, name: &str) -> Result<Res
     let (fixed, mutable) = repositories
         .update_settings(call.build_catalog_request().await?, &name, old_version, edit_settings)
         .await?;
+    if let Some(origin) = origin {
+        repositories.add_origin(call.credential, &name, origin).await.map_err(|error| {
+            refquorum_cluster::Error::OutcomeUnknown(format!(
+                "only the other settings are certain to be set: {error}"
+            ))
+        })?;
+    }
     let summary = build_summary(&name, &fixed.default_branch, fixed.object_format);
     Ok(build_json_response(StatusCode::OK, &SettingsDescription::new(summary, mutable)))
 }

@@ -16,7 +16,7 @@ use crate::encoding::decode_value;
 
 pub(crate) static ROOT_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from_trusted("refs"));
 pub(crate) static ENTRY_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from_trusted("entry"));
-/// A register that never changes: the serials of the direct and indirect sources of a fork, oldest first, or the origin
+/// A register that only grows: the serials of the direct and indirect sources of a fork, oldest first, or the origin
 /// of a restored repository. It is outside the directory of the root, so that it outlasts an expiry. Needs cluster version 7.
 pub(crate) static FORK_SOURCES_NAME: LazyLock<RefName> =
     LazyLock::new(|| RefName::from_trusted("fork-sources"));

@@ -3,6 +3,7 @@
 //! It starts with the origin: the first repository from which the repository descends through forks and restores. A
 //! repository without that register is its own origin. Relatives have the same origin.
 //! A restore stores the origin twice, which no chain of forks does: the restored repository is not a fork of it.
+//! A restore into an existing repository appends such a pair, so a repository can have several origins.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -53,10 +54,19 @@ pub(crate) fn find_origin(repository: &RepositoryId, sources: Option<&Bytes>) ->
     origin.or(find_serial(repository)).expect("only a Git repository has an origin")
 }
 
+/// Returns each serial of the register `sources`, and whether it is the origin of a restore.
+fn iterate_sources(sources: &[u8]) -> impl Iterator<Item = (Serial, bool)> {
+    sources.as_chunks().0.chunk_by(PartialEq::eq).map(|serials| (serials[0], serials.len() > 1))
+}
+
+/// Returns the result of [`find_origin`], and the origins that restores have added.
+pub(crate) fn list_origins(repository: &RepositoryId, sources: Option<&Bytes>) -> BTreeSet<Serial> {
+    let restored =
+        sources.into_iter().flat_map(|data| iterate_sources(data)).filter(|(_, is_restored)| *is_restored);
+    restored.map(|(serial, _)| serial).chain([find_origin(repository, sources)]).collect()
+}
+
 /// Returns the repositories from which the one with the register `sources` descends through forks alone.
-pub(crate) fn get_forked_sources(sources: &[u8]) -> &[Serial] {
-    match sources.as_chunks().0 {
-        [origin, repetition, later @ ..] if origin == repetition => later,
-        serials => serials,
-    }
+pub(crate) fn get_forked_sources(sources: &[u8]) -> Vec<Serial> {
+    iterate_sources(sources).filter(|(_, is_restored)| !is_restored).map(|(serial, _)| serial).collect()
 }

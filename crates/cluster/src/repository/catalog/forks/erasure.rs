@@ -15,13 +15,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::collector::erasure::{ErasureFailures, ReplicaErasure};
 use crate::replica_host::register::{ReadRegister, SwapRegister};
-use crate::repository::catalog::refuse_if_unknown;
+use crate::repository::catalog::{MAX_ATTEMPT_COUNT, build_contention_error, refuse_if_unknown};
 use crate::repository::group_query::GroupResponse;
 use crate::repository::listing::CONCURRENT_CHECK_COUNT;
 use crate::rpc::{Rpc, RpcResult};
 use crate::tables::registers::catalog::{FORK_SOURCES_NAME, RepositoryState, Root};
 use crate::tables::registers::fork_sources::{
-    Serial, find_origin, find_serial, get_forked_sources, has_source, lacks_sources,
+    Serial, find_serial, get_forked_sources, has_source, lacks_sources, list_origins,
 };
 use crate::{Credential, Error, Repositories, Repository, Result};
 
@@ -123,6 +123,35 @@ impl Repositories {
         self.replicas.swap_register(credential, swap).await.map(drop).map_err(refuse_if_unknown)
     }
 
+    /// Makes the repository `name` a relative of those that have `origin`. Needs cluster version 8.
+    pub async fn add_origin(
+        self: &Arc<Self>,
+        credential: Credential,
+        name: &RepositoryName,
+        origin: Serial,
+    ) -> Result<()> {
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let repository = self.resolve_valid_name(name).await?.root.repository;
+            let expected = self.read_fork_sources(&repository).await?;
+            let own_serial = find_serial(&repository).expect("a name leads to a Git repository");
+            let mut serials = expected.as_ref().map_or_else(|| own_serial.repeat(2), |data| data.to_vec());
+            if origin == own_serial || serials.as_chunks().0.contains(&origin) {
+                return Ok(());
+            } else if serials.len() >= MAX_FORK_DEPTH * size_of::<Serial>() {
+                return Err(Error::InvalidRequest(format!(
+                    "{name} has max_fork_depth={MAX_FORK_DEPTH} sources"
+                )));
+            }
+            serials.extend(origin.repeat(2));
+            let (name, new) = (FORK_SOURCES_NAME.clone(), Some(serials.into()));
+            let swap = SwapRegister { repository, name, expected, new, removes_descendants: false };
+            if self.replicas.swap_register(credential, swap).await? {
+                return Ok(());
+            }
+        }
+        Err(build_contention_error(name))
+    }
+
     /// Erases the interrupted forks whatever the `result` of the erasure of `erased`. The error has the failures of both.
     pub(crate) async fn complete_erasure(
         self: &Arc<Self>,
@@ -165,9 +194,10 @@ impl Repositories {
     async fn find_relatives(self: &Arc<Self>, erased: &[RepositoryId]) -> Result<BTreeSet<RepositoryId>> {
         let mut origins = BTreeSet::new();
         for repository in erased {
-            let serial = find_origin(repository, self.read_fork_sources(repository).await?.as_ref());
-            let key = RepositoryKey::Git { object_format: repository.get_object_format(), serial };
-            origins.insert(RepositoryId { group: repository.group, key });
+            for serial in list_origins(repository, self.read_fork_sources(repository).await?.as_ref()) {
+                let key = RepositoryKey::Git { object_format: repository.get_object_format(), serial };
+                origins.insert(RepositoryId { group: repository.group, key });
+            }
         }
         let searches_all_groups = self.context.has_version(ClusterVersion::V8);
         let groups = (!searches_all_groups).then(|| origins.iter().map(|origin| origin.group).collect());
