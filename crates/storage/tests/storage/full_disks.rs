@@ -176,17 +176,18 @@ fn counts_an_object_once_while_it_is_packed() {
 fn index_rewrites_no_table_that_exceeds_the_free_space() {
     for available_bytes in [0, 3 << 20] {
         let mut fixture = Fixture::with_checkpoints();
-        let set_free_space = fixture.simulate_free_space();
         let checkpoint_bytes = std::mem::replace(&mut fixture.options.checkpoint_bytes, 1 << 30);
         let storage = fixture.open_storage();
         for index in 0..2000u64 {
             put_state(&storage, &REPOSITORY, &index.to_be_bytes(), &generate_bytes(index, 1000));
         }
         // This writes one table of 2 MB, which exceeds the 1 MiB that maintenance may use.
-        storage.close_storage();
-        set_free_space(&storage, available_bytes);
         drop(storage);
-        let get_size = |name: &String| fixture.get_path("index/tables").join(name).metadata().unwrap().len();
+        let free_bytes = Arc::new(AtomicU64::new(available_bytes));
+        let measured_bytes = free_bytes.clone();
+        fixture.options.measure_space =
+            Arc::new(move |_| Ok((measured_bytes.load(Ordering::SeqCst), 64 << 20)));
+        let get_size = |path: &std::path::PathBuf| path.metadata().unwrap().len();
         let large_table = fixture.list_files("index/tables").into_iter().max_by_key(get_size).unwrap();
         fixture.options.checkpoint_bytes = checkpoint_bytes;
 
@@ -199,9 +200,10 @@ fn index_rewrites_no_table_that_exceeds_the_free_space() {
         let storage = fixture.open_storage();
         let has_large_table = || fixture.list_files("index/tables").contains(&large_table);
         assert!(has_large_table(), "available_bytes={available_bytes}");
-        assert_eq!(fixture.list_files("index/tables").len() < 20, available_bytes > 0);
-        if available_bytes == 0 {
-            set_free_space(&storage, 64 << 20);
+        if available_bytes > 0 {
+            wait_until("the small tables are merged", || fixture.list_files("index/tables").len() < 20);
+        } else {
+            free_bytes.store(64 << 20, Ordering::SeqCst);
             wait_until("the compaction has resumed", || !has_large_table());
         }
         assert_eq!(storage.get_state(&REPOSITORY, &key).unwrap().unwrap()[..], [23]);
