@@ -369,3 +369,32 @@ fn recovery_keeps_the_files_of_forks_shared() {
         assert_clone(&forks[FORK_COUNT - 1], node_name, &oid);
     }
 }
+
+#[test]
+fn concurrent_forks_inside_a_segment_keep_no_cache_of_its_commits() {
+    use refquorum_git::{ObjectKind, PackWriter};
+
+    use crate::harness::pack::{FORMAT, add_object};
+
+    let cluster = TestCluster::start_private(&["--set=group_count=1", "--set=cache.object_size=16MiB"]);
+    let (source, mut pack) = (cluster.create_remote(), PackWriter::new(FORMAT));
+    let (tree, mut oids) = (add_object(&mut pack, ObjectKind::Tree, b""), Vec::<String>::new());
+    for _ in 0..4000 {
+        let parent_line = oids.last().map(|oid| format!("parent {oid}\n")).unwrap_or_default();
+        let header = format!("tree {tree}\n{parent_line}author A <a> 1 +0000\ncommitter A <a> 1 +0000\n\n");
+        let commit = header + &"x".repeat(16 << 10);
+        oids.push(add_object(&mut pack, ObjectKind::Commit, commit.as_bytes()).to_string());
+    }
+    let updates = [(MAIN, None, oids.last().map(String::as_str))];
+    assert_contains(&source.send_raw_push(EAST_1, "", &updates, &pack.finish_pack().unwrap()), "ok refs/");
+    create_fork(&source, "first", "HEAD");
+    // The commits have 64 MiB, so a cache of each fork would take 1 GiB.
+    memory::run_with_memory_cap(&cluster, 384 << 20, || {
+        thread::scope(|scope| {
+            for (index, oid) in oids.iter().rev().skip(1).take(16).enumerate() {
+                let source = &source;
+                scope.spawn(move || create_fork(source, &index.to_string(), oid));
+            }
+        });
+    });
+}
