@@ -10,5 +10,5 @@
   An applied push whose version a catch-up has replaced is identified by its time alone.
 - **Rejected option:** Reverting across every gap discards readable updates, and splits the unknown pushes in that gap.
 - **Cost:** One more option. The report can list refs that no undone push has written, because only their versions are known. That includes refs whose history has expired.
-- **Limit:** If missed pushes change a ref and return it to the same value, the source's history shows no gap, so their other refs are not listed.
+- **Limit:** [B730](b730-reversion-misses-restored-value.md).
 - **Tests:** `reverted_values::tests`, `recovery::reversion_keeps_a_part_of_a_push_only_after_confirmation`. The test of a gap now has a skipped version, because it asserted the bug.

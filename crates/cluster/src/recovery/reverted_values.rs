@@ -99,11 +99,12 @@ impl Findings {
         let changes = self.history.iter().filter(|(_, entry)| entry.new_oid.is_some());
         names.extend(changes.filter_map(|(key, _)| decode_name(key).ok()));
         names.retain(has_history);
-        let mut undone_writers = BTreeSet::new();
+        let (mut undone_writers, min_versions) = (BTreeSet::new(), self.compute_min_versions());
         loop {
             let (mut reversions, mut writers) = (Reversions::new(), Vec::new());
             for name in &names {
-                let Selection { skipped_writers, value, .. } = self.select_value(name, &undone_writers);
+                let Selection { skipped_writers, value, .. } =
+                    self.select_value(name, &undone_writers, &min_versions);
                 if !skipped_writers.is_empty() {
                     let value = value.filter(|_| !self.has_name_conflict(name, &reversions));
                     reversions.insert(name.clone(), value);
@@ -118,7 +119,10 @@ impl Findings {
                 return reversions;
             } else if undone_writers.len() == previous_count {
                 for name in names {
-                    if self.select_value(&name, &undone_writers).may_have_missed_writer(&undone_writers) {
+                    if self
+                        .select_value(&name, &undone_writers, &min_versions)
+                        .may_have_missed_writer(&undone_writers)
+                    {
                         reversions.insert(name, None);
                     }
                 }
@@ -160,9 +164,24 @@ impl Findings {
         self.fallback_values.get(key).map(|value| Writer::Merge(value.entry.time))
     }
 
+    /// Returns the lowest possible version of the transaction of each time. It exceeds those of all replaced values.
+    fn compute_min_versions(&self) -> BTreeMap<SystemTime, u64> {
+        let mut min_versions = BTreeMap::new();
+        for (_, entry) in &self.history {
+            let version = min_versions.entry(entry.get_change_time()).or_default();
+            *version = (entry.version + 1).max(*version);
+        }
+        min_versions
+    }
+
     /// Finds the latest value of a ref that is readable and not undone. A catch-up leaves a gap in the history. A readable
     /// ref is not reverted across one that has room for another version, because its previous value may lie in it.
-    fn select_value(&self, name: &RefName, undone_writers: &BTreeSet<Writer>) -> Selection {
+    fn select_value(
+        &self,
+        name: &RefName,
+        undone_writers: &BTreeSet<Writer>,
+        min_versions: &BTreeMap<SystemTime, u64>,
+    ) -> Selection {
         let mut entries = self.iterate_entries(name).map(|(_, entry)| entry).peekable();
         let register = self.registers.get_register(name.as_str());
         let mut writers = Vec::from_iter(register.map(|register| Writer::Id(register.transaction)));
@@ -188,8 +207,13 @@ impl Findings {
             let time = change.and_then(|change| change.transaction_time);
             let merge = change.and_then(|change| self.find_merge(&build_key(name, change.version)));
             let exact_version = is_version_exact.then_some(value.version);
+            // After the transaction of `change`, two missed ones may have replaced the value and restored it.
+            let change_version = change
+                .map(|change| min_versions[&change.get_change_time()])
+                .filter(|version| version + 2 <= value.version);
+            let writer_version = exact_version.filter(|_| change_version.is_none());
             writers.extend(
-                time.map(|time| Writer::TimeAndVersion(time, exact_version)).into_iter().chain(merge),
+                time.map(|time| Writer::TimeAndVersion(time, writer_version)).into_iter().chain(merge),
             );
             // The entry of a vote may be that of a failed transaction.
             let is_missed = merge.is_none() && change.is_none_or(|change| change.new_oid.is_none());
@@ -207,6 +231,9 @@ impl Findings {
                 true => Writer::Version(value.version),
                 false => Writer::Gap(min_version.saturating_sub(1), value.version + 1),
             }));
+            writers.extend(
+                change_version.map(|version| Writer::Gap(version, value.version + u64::from(!has_id))),
+            );
             let Some(entry) = change.or(earlier_entry) else {
                 // The deletion of the ref undoes all its earlier transactions.
                 writers.extend((value.version > 1).then_some(Writer::Gap(0, value.version)));
@@ -348,6 +375,16 @@ mod tests {
             [&[("a", 1), ("b", 1), ("c", 1)], &[("a", 8), ("b", 2)], &[("a", 9)], &[("d", 1)]];
         assert_eq!(list_related_refs(&transactions, &[2, 4]), [("refs/b".into(), false)]);
         assert_eq!(list_related_refs(&transactions, &[]), [("refs/b".into(), true)]);
+    }
+
+    #[test]
+    fn lists_the_refs_of_missed_transactions_that_have_restored_an_unreadable_value() {
+        let transactions: [&[_]; 4] =
+            [&[("a", 1), ("b", 1), ("c", 1)], &[("a", 9), ("c", 2)], &[("a", 8), ("b", 2)], &[("a", 9)]];
+        assert_eq!(
+            list_related_refs(&transactions, &[3, 4]),
+            [("refs/b".into(), false), ("refs/c".into(), true)]
+        );
     }
 
     #[test]
