@@ -372,18 +372,30 @@ fn recovery_keeps_the_files_of_forks_shared() {
 
 #[test]
 fn concurrent_forks_inside_a_segment_keep_no_cache_of_its_commits() {
-    use refquorum_git::{ObjectKind, PackWriter};
+    use refquorum_git::delta::create_delta;
+    use refquorum_git::{ObjectKind, PackWriter, hash_object};
+    use refquorum_types::ObjectId;
 
     use crate::harness::pack::{FORMAT, add_object};
 
     let cluster = TestCluster::start_private(&["--set=group_count=1", "--set=cache.object_size=16MiB"]);
     let (source, mut pack) = (cluster.create_remote(), PackWriter::new(FORMAT));
     let (tree, mut oids) = (add_object(&mut pack, ObjectKind::Tree, b""), Vec::<String>::new());
-    for _ in 0..4000 {
+    let mut base = None::<(ObjectId, String)>;
+    for index in 0..4000 {
         let parent_line = oids.last().map(|oid| format!("parent {oid}\n")).unwrap_or_default();
         let header = format!("tree {tree}\n{parent_line}author A <a> 1 +0000\ncommitter A <a> 1 +0000\n\n");
         let commit = header + &"x".repeat(16 << 10);
-        oids.push(add_object(&mut pack, ObjectKind::Commit, commit.as_bytes()).to_string());
+        // A reader caches the bases of deltas.
+        match base.filter(|_| index % 16 > 0) {
+            Some((oid, data)) => {
+                _ = pack.add_ref_delta(&oid, &create_delta(data.as_bytes(), commit.as_bytes()))
+            }
+            None => _ = pack.add_object(ObjectKind::Commit, commit.as_bytes()),
+        }
+        let oid = hash_object(FORMAT, ObjectKind::Commit, commit.as_bytes()).unwrap();
+        oids.push(oid.to_string());
+        base = Some((oid, commit));
     }
     let updates = [(MAIN, None, oids.last().map(String::as_str))];
     assert_contains(&source.send_raw_push(EAST_1, "", &updates, &pack.finish_pack().unwrap()), "ok refs/");
