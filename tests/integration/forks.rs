@@ -400,8 +400,8 @@ fn concurrent_forks_inside_a_segment_keep_no_cache_of_its_commits() {
     let updates = [(MAIN, None, oids.last().map(String::as_str))];
     assert_contains(&source.send_raw_push(EAST_1, "", &updates, &pack.finish_pack().unwrap()), "ok refs/");
     create_fork(&source, "first", "HEAD");
-    // The commits have 64 MiB, so a cache of each fork would take 1 GiB.
-    memory::run_with_memory_cap(&cluster, 384 << 20, || {
+    // The commits have 64 MiB, which a cache of each fork would hold.
+    memory::run_with_memory_cap(&cluster, 192 << 20, || {
         thread::scope(|scope| {
             for (index, oid) in oids.iter().rev().skip(1).take(16).enumerate() {
                 let source = &source;
