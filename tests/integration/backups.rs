@@ -834,8 +834,8 @@ fn delayed_change_of_settings_does_not_undo_a_repeated_restore() {
     remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 1})).expect_status(200);
     expect_success(&mut create_repo_command(&cluster, &directory, "export . delayed"));
     let mut delayed_requests = Vec::new();
-    // The requests set `transfer_state`, the default branch and the exported limit.
-    for patch_index in 0..3 {
+    // The requests set the origin, `transfer_state`, the default branch and the exported limit.
+    for patch_index in 0..4 {
         cluster.run_admin("repo delete delayed/a");
         cluster.run_admin("repo create delayed/a --default-branch earlier");
         delayed_requests.push(intercept_settings_change(&cluster, directory.path(), patch_index));

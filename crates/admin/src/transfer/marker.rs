@@ -100,7 +100,7 @@ impl<'a> TransferMarker<'a> {
         if origin_id.is_none() || origin_id == description.origin_id.as_ref() {
             return Ok(());
         }
-        match self.client.send_settings(self.name, &json!({"origin_id": origin_id})) {
+        match self.client.update_settings(self.name, &json!({"origin_id": origin_id})) {
             // The cluster version is below 8.
             Err(error) if super::push::is_rejected_with(&error, "origin_id") => Ok(()),
             result => result.map(drop),

@@ -183,6 +183,11 @@ fn index_rewrites_no_table_that_exceeds_the_free_space() {
         }
         // This writes one table of 2 MB, which exceeds the 1 MiB that maintenance may use.
         drop(storage);
+        let (old_files, storage) = (fixture.list_files("index"), fixture.open_storage());
+        wait_until("a new version of the tree has the table in its last level", || {
+            fixture.list_files("index").iter().any(|path| !old_files.contains(path))
+        });
+        drop(storage);
         let free_bytes = Arc::new(AtomicU64::new(available_bytes));
         let measured_bytes = free_bytes.clone();
         fixture.options.measure_space =
