@@ -84,7 +84,7 @@ fn exports_and_restores_every_setting() {
     let (cluster, directory, name) = (TestCluster::get_shared(), create_directory(), "every-setting/a");
     let values = json!({
         "allow_fsck_errors": true, "default_branch": "trunk", "max_stored_size": 1 << 30,
-        "protected_refs": ["refs/tags/*"], "read_only": true,
+        "protected_refs": ["refs/tags/*"], "read_only": true, "origin_id": "0123456789abcdef01234567",
     });
     let api: Value = serde_json::from_str(include_str!("../../docs/openapi.json")).unwrap();
     let schemas = &api["components"]["schemas"];
@@ -106,7 +106,9 @@ fn exports_and_restores_every_setting() {
         assert_contains(&expect_success(&mut create_command("export . every-setting")), "exported");
     }
     let assert_values = || {
-        let description = remote.send_get(WEST_1, "").expect_json(200);
+        let mut description = remote.send_get(WEST_1, "").expect_json(200);
+        // That request adds an origin, and keeps the first.
+        description["origin_id"] = description["added_origin_ids"][0].take();
         for (field, value) in values.as_object().unwrap() {
             assert_eq!(description[field], *value, "field={field}");
         }

@@ -59,6 +59,8 @@ pub(crate) struct RepositoryDescription {
     pub id: String,
     /// Nodes of releases up to 0.7.0 send none.
     pub origin_id: Option<String>,
+    #[serde(default)]
+    pub added_origin_ids: Vec<String>,
     #[serde(flatten)]
     pub settings: RepositorySettings,
     pub max_stored_size: Option<u64>,

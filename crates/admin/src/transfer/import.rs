@@ -190,7 +190,7 @@ impl Import<'_> {
             let target_refs = &self.select_target_refs(source, &remote_refs, refs)?;
             kept_names = target_refs.keys().filter(|name| !refs.contains_key(*name)).cloned().collect();
             let description = marker.read_description()?;
-            marker.add_origin(&description)?;
+            marker.add_origins(&description)?;
             if is_fast_forward && !is_created {
                 check_no_reverted_push(self, &description, source.prepare_clone(bar)?, &remote_refs, refs)?;
             }

@@ -94,17 +94,18 @@ impl<'a> TransferMarker<'a> {
         }
     }
 
-    /// Makes an existing repository a relative of the exported one.
-    pub fn add_origin(&self, description: &RepositoryDescription) -> Result<()> {
-        let origin_id = self.recorded_settings.and_then(|settings| settings.origin_id.as_ref());
-        if origin_id.is_none() || origin_id == description.origin_id.as_ref() {
-            return Ok(());
+    /// Gives the repository each origin of the exported one.
+    pub fn add_origins(&self, description: &RepositoryDescription) -> Result<()> {
+        let Some(settings) = self.recorded_settings else { return Ok(()) };
+        let origin_ids = settings.origin_id.iter().chain(&settings.added_origin_ids);
+        for origin_id in origin_ids.filter(|origin_id| !description.has_origin(origin_id)) {
+            match self.client.update_settings(self.name, &json!({"origin_id": origin_id})) {
+                // The cluster version is below 8.
+                Err(error) if super::push::is_rejected_with(&error, "origin_id") => break,
+                result => drop(result?),
+            }
         }
-        match self.client.update_settings(self.name, &json!({"origin_id": origin_id})) {
-            // The cluster version is below 8.
-            Err(error) if super::push::is_rejected_with(&error, "origin_id") => Ok(()),
-            result => result.map(drop),
-        }
+        Ok(())
     }
 
     /// Returns false if the mark `restoring` would let a repetition add a setting, which needs `--overwrite`. Any import
@@ -141,7 +142,13 @@ impl<'a> TransferMarker<'a> {
         let (description, mut request) = (self.read_description()?, Map::new());
         self.check_no_restore(&description)?;
         let (recorded_limit, recorded_rules, needs_fsck_errors) = match self.recorded_settings {
-            Some(RecordedSettings { max_stored_size, write_rules, allow_fsck_errors, origin_id: _ }) => (
+            Some(RecordedSettings {
+                max_stored_size,
+                write_rules,
+                allow_fsck_errors,
+                origin_id: _,
+                added_origin_ids: _,
+            }) => (
                 Some(*max_stored_size),
                 write_rules.as_ref(),
                 *allow_fsck_errors && !description.allow_fsck_errors,

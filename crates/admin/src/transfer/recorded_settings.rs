@@ -17,6 +17,14 @@ pub(super) struct RecordedSettings {
     /// `None` if the repository is its own origin, or for an export of a release up to 0.7.0. An existing repository gets it as a further one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub origin_id: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub added_origin_ids: Vec<String>,
+}
+
+impl RepositoryDescription {
+    pub(super) fn has_origin(&self, origin_id: &String) -> bool {
+        self.origin_id.as_ref() == Some(origin_id) || self.added_origin_ids.contains(origin_id)
+    }
 }
 
 impl RecordedSettings {
@@ -27,28 +35,36 @@ impl RecordedSettings {
             allow_fsck_errors,
             ref id,
             ref origin_id,
+            ref added_origin_ids,
             settings: _,
             settings_version: _,
             erasure_version: _,
             transfer_state: _,
         } = *description;
         let origin_id = origin_id.clone().filter(|origin_id| origin_id != id);
-        Self { max_stored_size, write_rules: write_rules.clone(), allow_fsck_errors, origin_id }
+        Self {
+            max_stored_size,
+            write_rules: write_rules.clone(),
+            allow_fsck_errors,
+            origin_id,
+            added_origin_ids: added_origin_ids.clone(),
+        }
     }
 
     /// Returns whether an export of `description` would record the same settings.
     pub fn matches_description(&self, description: &RepositoryDescription) -> bool {
-        let Self { max_stored_size, write_rules, allow_fsck_errors, origin_id } =
+        let Self { max_stored_size, write_rules, allow_fsck_errors, origin_id, added_origin_ids } =
             Self::from_description(description);
         self.max_stored_size == max_stored_size
             && self.write_rules.clone().unwrap_or_default() == write_rules.unwrap_or_default()
             && self.allow_fsck_errors == allow_fsck_errors
+            && self.added_origin_ids == added_origin_ids
             && origin_id.is_none_or(|origin_id| self.origin_id == Some(origin_id))
     }
 
     /// Returns whether a setting has its default value in `description`, and another one here.
     pub fn has_additional_setting(&self, description: &RepositoryDescription) -> bool {
-        let Self { max_stored_size, write_rules, allow_fsck_errors, origin_id: _ } =
+        let Self { max_stored_size, write_rules, allow_fsck_errors, origin_id: _, added_origin_ids: _ } =
             Self::from_description(description);
         let has_rules =
             |rules: &Option<WriteRules>| rules.as_ref().is_some_and(|rules| *rules != WriteRules::default());
@@ -59,10 +75,11 @@ impl RecordedSettings {
 
     /// Returns whether a restore has nothing to change in `description`. Nothing clears `allow_fsck_errors`.
     pub fn is_restored(&self, description: &RepositoryDescription) -> bool {
-        let Self { max_stored_size, write_rules, allow_fsck_errors, origin_id: _ } =
+        let Self { max_stored_size, write_rules, allow_fsck_errors, origin_id: _, added_origin_ids: _ } =
             Self::from_description(description);
         self.max_stored_size == max_stored_size
             && self.write_rules.as_ref().is_none_or(|rules| *rules == write_rules.unwrap_or_default())
             && (allow_fsck_errors || !self.allow_fsck_errors)
+            && self.added_origin_ids.iter().all(|origin_id| description.has_origin(origin_id))
     }
 }

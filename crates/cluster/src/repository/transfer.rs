@@ -4,7 +4,7 @@ use refquorum_replication::{Selector, Value};
 use refquorum_types::{ClusterVersion, TransferState};
 
 use crate::tables::registers::catalog::FORK_SOURCES_NAME;
-use crate::tables::registers::fork_sources::{Serial, find_origin};
+use crate::tables::registers::fork_sources::{Serial, find_origin, list_origins};
 use crate::tables::registers::horizon::{HORIZON_NAME, Horizon};
 use crate::{RefSnapshot, Repositories, Repository, Result};
 
@@ -20,6 +20,13 @@ impl Repository {
     /// [`Self::read_root_and_erasure_version`].
     pub fn get_origin(&self, snapshot: &RefSnapshot) -> Serial {
         find_origin(self.get_id(), snapshot.0.get_value(FORK_SOURCES_NAME.as_str()).and_then(Value::get_data))
+    }
+
+    /// Returns the origins besides that of [`Self::get_origin`], which restores have added.
+    pub fn list_added_origins(&self, snapshot: &RefSnapshot) -> Vec<Serial> {
+        let sources = snapshot.0.get_value(FORK_SOURCES_NAME.as_str()).and_then(Value::get_data);
+        let origin = self.get_origin(snapshot);
+        list_origins(self.get_id(), sources).into_iter().filter(|other| *other != origin).collect()
     }
 
     /// Returns a snapshot of the root and the sources, and an opaque value that every erasure changes.

@@ -99,6 +99,8 @@ struct RepositoryDescription {
     id: String,
     /// The `id` of the first repository from which this one descends through forks and restores, or else its own.
     origin_id: String,
+    /// The further origins that `PATCH` has added to this repository, or to a source before the fork.
+    added_origin_ids: Vec<String>,
     #[serde(flatten)]
     settings: SettingsDescription,
     /// An opaque value that changes with the settings, the name or a deletion, and never repeats.
@@ -189,6 +191,7 @@ pub(crate) async fn describe_repository(repository: &Repository) -> Result<Respo
     let description = RepositoryDescription {
         id: format_repository_id(repository.get_id()),
         origin_id: format_serial(&repository.get_origin(&snapshot)),
+        added_origin_ids: repository.list_added_origins(&snapshot).iter().map(format_serial).collect(),
         settings: SettingsDescription::new(summary, settings),
         settings_version,
         erasure_version,
