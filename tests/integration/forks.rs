@@ -217,6 +217,26 @@ fn erasure_names_restored_relatives_and_prints_commands_that_keep_live_repositor
 }
 
 #[test]
+fn erasure_names_an_existing_repository_into_which_a_fork_was_restored() {
+    let (cluster, directory) = (TestCluster::start_private(&["--set=group_count=8"]), create_directory());
+    let (source, path) = (cluster.create_remote(), directory.path().display());
+    source.create_commit(EAST_1, &build_file_commit(MAIN, None, "secret"));
+    let restored = create_fork(&source, "restored", "HEAD");
+    cluster.run_admin(&format!("repo export {path} {}", restored.name));
+    cluster.run_admin(&format!("repo purge {}", restored.name));
+    cluster.run_admin(&format!("repo create {}", restored.name));
+    cluster.run_admin(&format!("repo restore {path}"));
+    let nested = create_fork(&restored, "nested", "HEAD");
+    for (remote, expected) in [
+        (&source, json!([[], [restored.name, nested.name]])),
+        (&restored, json!([[nested.name], [source.name]])),
+    ] {
+        let result = remote.call_api(EAST_1, "POST", "/gc", &json!({"erase": true})).expect_json(200);
+        assert_eq!(json!([result["forks"], result["relatives"]]), expected);
+    }
+}
+
+#[test]
 fn purge_lists_a_restored_repository_and_its_fork_only_as_relatives() {
     let (cluster, directory) = (TestCluster::start_private(&[]), create_directory());
     let (remote, path) = (cluster.create_remote(), directory.path().display());
@@ -348,4 +368,45 @@ fn recovery_keeps_the_files_of_forks_shared() {
         assert!(size < (FORK_COUNT / 2 * TEMPLATE_SIZE) as u64, "node_name={node_name}, size={size}");
         assert_clone(&forks[FORK_COUNT - 1], node_name, &oid);
     }
+}
+
+#[test]
+fn concurrent_forks_inside_a_segment_keep_no_cache_of_its_commits() {
+    use refquorum_git::delta::create_delta;
+    use refquorum_git::{ObjectKind, PackWriter, hash_object};
+    use refquorum_types::ObjectId;
+
+    use crate::harness::pack::{FORMAT, add_object};
+
+    let cluster = TestCluster::start_private(&["--set=group_count=1", "--set=cache.object_size=16MiB"]);
+    let (source, mut pack) = (cluster.create_remote(), PackWriter::new(FORMAT));
+    let (tree, mut oids) = (add_object(&mut pack, ObjectKind::Tree, b""), Vec::<String>::new());
+    let mut base = None::<(ObjectId, String)>;
+    for index in 0..4000 {
+        let parent_line = oids.last().map(|oid| format!("parent {oid}\n")).unwrap_or_default();
+        let header = format!("tree {tree}\n{parent_line}author A <a> 1 +0000\ncommitter A <a> 1 +0000\n\n");
+        let commit = header + &"x".repeat(16 << 10);
+        // A reader caches the bases of deltas.
+        match base.filter(|_| index % 16 > 0) {
+            Some((oid, data)) => {
+                _ = pack.add_ref_delta(&oid, &create_delta(data.as_bytes(), commit.as_bytes()))
+            }
+            None => _ = pack.add_object(ObjectKind::Commit, commit.as_bytes()),
+        }
+        let oid = hash_object(FORMAT, ObjectKind::Commit, commit.as_bytes()).unwrap();
+        oids.push(oid.to_string());
+        base = Some((oid, commit));
+    }
+    let updates = [(MAIN, None, oids.last().map(String::as_str))];
+    assert_contains(&source.send_raw_push(EAST_1, "", &updates, &pack.finish_pack().unwrap()), "ok refs/");
+    create_fork(&source, "first", "HEAD");
+    // The commits have 64 MiB, which a cache of each fork would hold.
+    memory::run_with_memory_cap(&cluster, 192 << 20, || {
+        thread::scope(|scope| {
+            for (index, oid) in oids.iter().rev().skip(1).take(16).enumerate() {
+                let source = &source;
+                scope.spawn(move || create_fork(source, &index.to_string(), oid));
+            }
+        });
+    });
 }

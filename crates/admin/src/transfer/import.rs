@@ -215,6 +215,7 @@ impl Import<'_> {
                 check_no_reverted_push(self, &description, source, &remote_refs, refs)
                     .context("the repository exists, and lacks a ref of the source: pass --overwrite to create it anyway")?;
             }
+            marker.add_origins(&description)?;
             // A concurrent push can make every repetition of a fast-forward fail, which would leave a mark, and so stop
             // the exports.
             let is_atomic = !marker.can_mark_repository(&description)

@@ -95,6 +95,20 @@ impl<'a> TransferMarker<'a> {
         }
     }
 
+    /// Gives the repository each origin of the exported one.
+    pub fn add_origins(&self, description: &RepositoryDescription) -> Result<()> {
+        let Some(settings) = self.recorded_settings else { return Ok(()) };
+        let origin_ids = settings.origin_id.iter().chain(&settings.added_origin_ids);
+        for origin_id in origin_ids.filter(|origin_id| !description.has_origin(origin_id)) {
+            match self.client.update_settings(self.name, &json!({"origin_id": origin_id})) {
+                // The cluster version is below 8.
+                Err(error) if super::push::is_rejected_with(&error, "origin_id") => break,
+                result => drop(result?),
+            }
+        }
+        Ok(())
+    }
+
     /// Returns false if the mark `restoring` would let a repetition add a setting, which needs `--overwrite`. Any import
     /// would clear the other mark.
     pub fn can_mark_repository(&self, description: &RepositoryDescription) -> bool {
@@ -130,7 +144,13 @@ impl<'a> TransferMarker<'a> {
         let (description, mut request) = (self.read_description()?, Map::new());
         self.check_no_restore(&description)?;
         let (recorded_limit, recorded_rules, needs_fsck_errors) = match self.recorded_settings {
-            Some(RecordedSettings { max_stored_size, write_rules, allow_fsck_errors, origin_id: _ }) => (
+            Some(RecordedSettings {
+                max_stored_size,
+                write_rules,
+                allow_fsck_errors,
+                origin_id: _,
+                added_origin_ids: _,
+            }) => (
                 Some(*max_stored_size),
                 write_rules.as_ref(),
                 *allow_fsck_errors && !description.allow_fsck_errors,

@@ -60,7 +60,7 @@ pub(crate) fn list_bundles(data_directory: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(directories.iter().map(|directory| list_paths(directory)).collect::<io::Result<Vec<_>>>()?.concat())
 }
 
-/// Asks for the paths of the bundles that were saved under `name` or belong to `purged_ids`. Needs cluster version 7.
+/// Asks for the paths of the bundles that were saved under `name` or belong to `purged_ids`. Release 0.6.0 lacks it.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct FindBundles {
     name: RepositoryName,
@@ -74,6 +74,13 @@ impl Rpc for FindBundles {
     type Response = Vec<String>;
 
     async fn execute(self, collector: &Arc<Collector>, _caller: NodeId) -> RpcResult<Vec<String>> {
+        let (map, view) = (collector.context.require_map()?, collector.context.membership.get_view());
+        // The bundles of a group precede the removal of its data, so this check precedes the listing.
+        if let Some((group, _)) =
+            view.state.occupancies.iter().find(|(group, own)| own.is_obsolete(&map, **group))
+        {
+            return Err(format!("it has yet to save the excluded data of group {}", group.0).into());
+        }
         let data_directory = collector.context.config.data_directory.clone();
         let find_bundles = move || {
             let ignored_directory =
@@ -97,7 +104,7 @@ impl Rpc for FindBundles {
 }
 
 impl Collector {
-    /// Fails if a responsive node cannot list its bundles, has one of `purged_ids`, or has one under `name` other than of
+    /// Fails if a node cannot list its bundles, has one of `purged_ids`, or has one under `name` other than of
     /// `live_repository`. A node can save one after a purge has removed the catalog entry.
     pub(crate) async fn check_bundles_of_name(
         self: &Arc<Self>,
@@ -105,14 +112,14 @@ impl Collector {
         purged_ids: Vec<RepositoryHash>,
         live_repository: Option<RepositoryId>,
     ) -> Result<()> {
-        let Some(map) =
-            self.context.membership.get_map().filter(|_| self.context.has_version(ClusterVersion::V7))
-        else {
-            return Ok(());
-        };
+        let map = self.context.require_map()?;
         let request = FindBundles { name: name.clone(), purged_ids, ignored_repository: live_repository };
-        let nodes: Vec<_> =
-            map.nodes.iter().filter(|node| self.context.is_node_responsive(node.id)).collect();
+        let mut nodes = Vec::from_iter(&map.nodes);
+        // Only a recovery causes bundles, so until then an unresponsive node has none.
+        nodes.retain(|node| {
+            (self.context.is_node_responsive(node.id) || !map.recoveries.is_empty())
+                && !self.context.lacks_peer_support(node.id, ClusterVersion::V7)
+        });
         let calls: Vec<_> = nodes.iter().map(|node| self.call_node(node.id, request.clone())).collect();
         let mut failures = Vec::new();
         for (node, result) in nodes.iter().zip(join_all(calls).await) {

@@ -12,8 +12,8 @@ use refquorum_types::{ClusterVersion, RefName};
 
 use crate::encoding::{decode_for_update, encode_value};
 use crate::tables::registers::receipts::{
-    MAX_RECEIPTS_PER_REF, RECEIPT_PREFIX, Receipt, ReceiptKind, RequestDigest, convert_to_unix_seconds,
-    decode_receipts, list_next_evictions,
+    MAX_RECEIPTS_PER_REF, RECEIPT_PREFIX, RECEIPT_RETENTION, Receipt, ReceiptKind, RequestDigest,
+    convert_to_unix_seconds, decode_receipts, list_next_evictions,
 };
 use crate::{Error, RefError, RefUpdate, Repository, Result, Writer};
 
@@ -50,7 +50,7 @@ fn find_receipt(registers: &Registers, ref_name: &RefName, digest: RequestDigest
 fn decode_unarchived_register(value: Option<&Value>, now: SystemTime) -> Result<Option<Vec<Receipt>>> {
     let receipts = decode_receipts(value)?;
     let has_valid_evictions =
-        receipts.get(MAX_RECEIPTS_PER_REF - 1).is_some_and(|oldest| !oldest.is_expired(now));
+        receipts.get(MAX_RECEIPTS_PER_REF - 1).is_some_and(|oldest| now < oldest.time + RECEIPT_RETENTION);
     Ok((has_valid_evictions && receipts[0].max_parent_time.is_none()).then_some(receipts))
 }
 
@@ -82,17 +82,6 @@ fn check_discarded_receipts(
     Ok(())
 }
 
-/// Returns the deletion of the register `name`, if it holds receipts that have all expired at `now`.
-pub(super) fn build_expiry_command(
-    name: &RefName,
-    value: &Value,
-    now: SystemTime,
-) -> Result<Option<Command>> {
-    let is_expired = name.as_str().starts_with(RECEIPT_PREFIX)
-        && decode_receipts(Some(value))?.iter().all(|receipt| receipt.is_expired(now));
-    Ok(is_expired.then(|| Command { name: name.clone(), expected: Some(value.clone()), new: None }))
-}
-
 /// Iterates once over the live registers of receipts, from the first after `cursor` and with wraparound.
 pub(super) fn iterate_registers<'a>(
     registers: &'a Registers,
@@ -105,18 +94,12 @@ pub(super) fn iterate_registers<'a>(
 }
 
 /// Returns the command that adds `receipt` to the register `name`, whose value is `expected`.
-fn build_command(
-    name: &RefName,
-    expected: Option<&Value>,
-    receipt: Receipt,
-    now: SystemTime,
-) -> Result<Command> {
+fn build_command(name: &RefName, expected: Option<&Value>, receipt: Receipt) -> Result<Command> {
     let mut receipts = vec![receipt];
     if let Some(data) = expected.and_then(Value::get_data) {
         receipts.extend(decode_for_update::<Vec<Receipt>>(data)?);
         receipts[0].max_parent_time = receipts.iter().map(Receipt::get_max_parent_time).max();
     }
-    receipts.retain(|other| !other.is_expired(now));
     receipts.truncate(MAX_RECEIPTS_PER_REF);
     let new = Some(Value::Data(encode_value(&receipts).into()));
     Ok(Command { name: name.clone(), expected: expected.cloned(), new })
@@ -181,7 +164,7 @@ impl Repository {
         commit: Option<BuiltCommit>,
         digest: RequestDigest,
     ) -> Result<Result<Option<Receipt>, RefRejection>> {
-        let now = self.repositories.context.require_expiry_date().await?;
+        self.repositories.context.require_change_date().await?;
         // The barrier reveals a suspension of this node, after which version 6 would expire the receipt too early.
         if !self.repositories.context.has_version(ClusterVersion::V7) {
             self.confirm_root().await?;
@@ -236,7 +219,7 @@ impl Repository {
             {
                 commands.push(Command { name: hashed_name.clone(), expected: None, new: expected.cloned() });
             }
-            commands.push(build_command(&name, expected, receipt, now)?);
+            commands.push(build_command(&name, expected, receipt)?);
             // A lagging replica may receive the hashed register only when the update makes it catch up.
             let guard =
                 Guard { expected: registers.get_value(hashed_name.as_str()).cloned(), name: hashed_name };
@@ -261,7 +244,6 @@ mod tests {
     use refquorum_types::{ObjectFormat, RepositoryName};
 
     use super::*;
-    use crate::tables::registers::receipts::RECEIPT_RETENTION;
     use crate::test_node::{TestNode, push_blob_to_ref};
     use crate::{Credential, RepositorySettings};
 
@@ -276,14 +258,9 @@ mod tests {
         if decode_receipts(registers.get(&name)).unwrap().iter().any(|other| other.digest == digest) {
             return false;
         }
-        let others = registers.iter().filter(|_| !registers.contains_key(&name));
-        let mut commands: Vec<_> =
-            others.filter_map(|(name, value)| build_expiry_command(name, value, time).unwrap()).collect();
-        commands.push(build_command(&name, registers.get(&name), receipt, time).unwrap());
-        for Command { name, expected, new } in commands {
-            assert_eq!(registers.remove(&name), expected);
-            registers.extend(new.map(|value| (name, value)));
-        }
+        let Command { name, expected, new } = build_command(&name, registers.get(&name), receipt).unwrap();
+        assert_eq!(registers.remove(&name), expected);
+        registers.extend(new.map(|value| (name, value)));
         true
     }
 
@@ -302,19 +279,14 @@ mod tests {
     }
 
     #[test]
-    fn keeps_the_newest_receipts_until_they_expire() {
+    fn keeps_the_newest_receipts_whatever_their_dates() {
         let registers = &mut BTreeMap::new();
         assert!((0..=MAX_RECEIPTS_PER_REF).all(|request| add_receipt(registers, "c", request, 0)));
         assert!(!add_receipt(registers, "c", 1, 0));
         assert!(add_receipt(registers, "c", 0, 0));
 
-        assert!(add_receipt(registers, "b", 0, 23));
-        assert!(!add_receipt(registers, "c", 0, 23));
-        assert!(add_receipt(registers, "a", 0, 24));
-        assert_eq!(
-            registers.keys().map(RefName::as_str).collect::<Vec<_>>(),
-            ["refs/.receipts/a:", "refs/.receipts/b:"]
-        );
+        assert!(add_receipt(registers, "c", 1, 48));
+        assert!(!add_receipt(registers, "c", 0, 48));
     }
 
     #[test]

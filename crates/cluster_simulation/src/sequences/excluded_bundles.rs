@@ -55,6 +55,12 @@ impl Simulation {
 }
 
 #[test]
+fn bundle_omits_a_value_that_was_erased_at_cluster_version_6() {
+    super::upgrade::FOUNDING_VERSION.set(refquorum_types::ClusterVersion::V6);
+    bundle_omits_a_value_that_was_erased_before_the_recovery();
+}
+
+#[test]
 fn bundle_omits_a_value_that_was_erased_before_the_recovery() {
     run_sequence(&[], 1, async |simulation| {
         let erased_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
@@ -68,6 +74,52 @@ fn bundle_omits_a_value_that_was_erased_before_the_recovery() {
         assert!(!simulation.has_bundled_ref(&erased_oid));
         Ok(())
     });
+}
+
+#[test]
+fn bundle_omits_a_value_whose_entry_was_purged_before_the_erasure() {
+    run_sequence(&[], 1, async |simulation| {
+        let erased_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
+        sleep(REACTION_TIME).await;
+        simulation.get_machine("east-1").create_image();
+        simulation.push_commit("east-1", REPOSITORY, true).await?;
+        for name in FOUNDER_NAMES {
+            simulation.collect_with_retention(name, Some(Duration::ZERO)).await.unwrap();
+        }
+        simulation.erase_garbage().await?;
+        simulation.exclude_east_1(&["east-2", "west-1"]).await;
+        simulation.get_machine("east-1").restore_random_image(Scope::DataDirectory);
+        simulation.settle_cluster().await?;
+        assert!(!simulation.has_bundled_ref(&erased_oid));
+        Ok(())
+    });
+}
+
+#[test]
+fn bundle_keeps_a_lost_update_after_a_confirmed_erasure() {
+    for is_erased_first in [true, false] {
+        run_sequence(&[], 1, async move |simulation| {
+            simulation.push_commit("east-1", REPOSITORY, true).await?;
+            if is_erased_first {
+                simulation.erase_garbage().await?;
+            }
+            sleep(REACTION_TIME).await;
+            simulation.apply_to_machines(&["west-2", "far-1"], Machine::kill_process);
+            let excluded_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
+            simulation.get_machine("east-1").create_image();
+            simulation.exclude_east_1(&["east-2", "west-1"]).await;
+            if !is_erased_first {
+                simulation.erase_machines(&["east-1"]);
+                simulation.settle_cluster().await?;
+                simulation.erase_garbage().await?;
+                simulation.get_machine("east-1").kill_process();
+                simulation.get_machine("east-1").restore_random_image(Scope::DataDirectory);
+            }
+            simulation.settle_cluster().await?;
+            assert!(simulation.has_bundled_ref(&excluded_oid), "is_erased_first={is_erased_first}");
+            Ok(())
+        });
+    }
 }
 
 #[test]
@@ -248,6 +300,23 @@ fn repeated_purge_reports_a_bundle_that_was_saved_after_it() {
             let message = simulation.get_purge_error(name).await;
             assert_eq!(message.contains(&format!("{file_name} on east-1")), is_reported, "message={message}");
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn purge_reports_a_stopped_node_after_a_recovery() {
+    run_sequence(&[], 1, async |simulation| {
+        simulation.push_commit("east-1", REPOSITORY, true).await?;
+        simulation.exclude_east_1(&["east-2", "west-1"]).await;
+        simulation.settle_cluster().await?;
+        sleep(REACTION_TIME).await;
+        let message = simulation.get_purge_error("simulation/absent").await;
+        assert!(!message.contains("bundles"), "message={message}");
+        simulation.get_machine("east-1").kill_process();
+        sleep(REACTION_TIME).await;
+        let message = simulation.get_purge_error("simulation/absent").await;
+        assert!(message.contains("once east-1 can list its bundles"), "message={message}");
         Ok(())
     });
 }

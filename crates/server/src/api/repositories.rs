@@ -100,6 +100,8 @@ struct RepositoryDescription {
     id: String,
     /// The `id` of the first repository from which this one descends through forks and restores, or else its own.
     origin_id: String,
+    /// The further origins that `PATCH` has added to this repository, or to a source before the fork.
+    added_origin_ids: Vec<String>,
     #[serde(flatten)]
     settings: SettingsDescription,
     /// An opaque value that changes with the settings, the name or a deletion, and never repeats.
@@ -221,6 +223,7 @@ pub(crate) async fn describe_repository(repository: &Repository) -> Result<Respo
     let description = RepositoryDescription {
         id: format_repository_id(repository.get_id()),
         origin_id: format_serial(&repository.get_origin(&snapshot)),
+        added_origin_ids: repository.list_added_origins(&snapshot).iter().map(format_serial).collect(),
         settings: SettingsDescription::new(summary, settings),
         settings_version,
         erasure_version,
@@ -264,6 +267,10 @@ struct UpdateRepositoryRequest {
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(nullable = false)]
     import_checkpoint: Option<CheckpointRequest>,
+    /// The `origin_id` of a repository whose objects this one will get, as in a restore. Their erasures then name each other. Needs cluster version 8.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[schema(nullable = false)]
+    origin_id: Option<String>,
     /// The request gets 409 `stale_settings` unless this is the repository's `settings_version`.
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(nullable = false)]
@@ -306,6 +313,10 @@ pub(crate) async fn update_repository(call: &Call<'_>, name: &str) -> Result<Res
         let (checksum, age) = (parse_refs_checksum(refs_checksum)?, Duration::from_millis(*age_milliseconds));
         checkpoint = Some(call.server.cluster.repositories.build_import_checkpoint(checksum, age).await?);
     }
+    let origin = request.origin_id.as_deref().map(parse_origin_id).transpose()?;
+    if origin.is_some() {
+        call.server.cluster.context.require_version(ClusterVersion::V8, "origin_id")?;
+    }
     let edit_settings = |settings: &mut MutableSettings| {
         settings.import_checkpoint = checkpoint.or(settings.import_checkpoint);
         if let Some(patterns) = &patterns {
@@ -322,6 +333,13 @@ pub(crate) async fn update_repository(call: &Call<'_>, name: &str) -> Result<Res
     let (fixed, mutable) = repositories
         .update_settings(call.build_catalog_request().await?, &name, old_version, edit_settings)
         .await?;
+    if let Some(origin) = origin {
+        repositories.add_origin(call.credential, &name, origin).await.map_err(|error| {
+            refquorum_cluster::Error::OutcomeUnknown(format!(
+                "only the other settings are certain to be set: {error}"
+            ))
+        })?;
+    }
     let summary = build_summary(&name, &fixed.default_branch, fixed.object_format);
     Ok(build_json_response(StatusCode::OK, &SettingsDescription::new(summary, mutable)))
 }

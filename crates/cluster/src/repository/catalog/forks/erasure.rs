@@ -1,37 +1,31 @@
 //! Lets an erasure find the relatives of a repository, which may hold its objects.
 //!
-//! The register of a repository's sources starts with its origin: the first repository from which it descends through
-//! forks and restores. A repository without that register is its own origin. Relatives have the same origin.
-//! A restore stores the origin twice, which no chain of forks does: the restored repository is not a fork of it.
-//!
 //! No replica stores an object of a fork before the register of its sources is committed, and the commit is pinned in
 //! the source meanwhile. An erasure waits for the pins of what it removes, so afterwards a majority shows that register.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use refquorum_replication::Value;
-use refquorum_storage::Storage;
 use refquorum_types::{ClusterVersion, Epoch, GroupId, NodeId, RepositoryId, RepositoryKey, RepositoryName};
 use serde::{Deserialize, Serialize};
 
+use crate::collector::erasure::{ErasureFailures, ReplicaErasure};
 use crate::replica_host::register::{ReadRegister, SwapRegister};
-use crate::repository::catalog::refuse_if_unknown;
+use crate::repository::catalog::{MAX_ATTEMPT_COUNT, build_contention_error, refuse_if_unknown};
 use crate::repository::group_query::GroupResponse;
 use crate::repository::listing::CONCURRENT_CHECK_COUNT;
 use crate::rpc::{Rpc, RpcResult};
 use crate::tables::registers::catalog::{FORK_SOURCES_NAME, RepositoryState, Root};
-use crate::tables::registers::records::{read_stored_value, read_stored_votes};
+use crate::tables::registers::fork_sources::{
+    Serial, find_serial, get_forked_sources, has_source, lacks_sources, list_origins,
+};
 use crate::{Credential, Error, Repositories, Repository, Result};
 
 const MAX_FORK_DEPTH: usize = 1000;
-
-pub type Serial = [u8; 12];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RelativeNames {
@@ -49,32 +43,12 @@ pub struct Relatives {
     pub others: RelativeNames,
 }
 
-fn find_serial(repository: &RepositoryId) -> Option<Serial> {
-    match repository.key {
-        RepositoryKey::Git { serial, .. } => Some(serial),
-        RepositoryKey::System | RepositoryKey::CatalogEntry(_) => None,
-    }
-}
-
-/// Returns whether the stored register of the sources of `repository`, or a vote for it, has one of `serials`.
-fn has_source(storage: &Storage, repository: &RepositoryId, serials: &BTreeSet<Serial>) -> io::Result<bool> {
-    let has_serial = |value: &Option<Value>| {
-        let data = value.as_ref().and_then(Value::get_data);
-        data.is_some_and(|data| data.as_chunks().0.iter().any(|serial| serials.contains(serial)))
-    };
-    // The votes are read first, because a commit replaces a vote by the register.
-    let votes = read_stored_votes(storage, repository)?;
-    let mut writes = votes.iter().flat_map(|vote| &vote.transaction.writes);
-    Ok(writes.any(|write| write.name == *FORK_SOURCES_NAME && has_serial(&write.value))
-        || has_serial(&read_stored_value(storage, repository, &FORK_SOURCES_NAME)?))
-}
-
 /// Asks for the forks of `sources` by the receiver's stored state. Needs cluster version 7.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct FindForks {
     sources: Vec<RepositoryId>,
     /// Searches all groups, and also returns the repositories with the serials of `sources`. A restored repository
-    /// can be in any group. Needs cluster version 8.
+    /// can be in any group. In their groups, it also returns the forks without sources. Needs cluster version 8.
     #[serde(with = "refquorum_types::added_field")]
     searches_all_groups: bool,
 }
@@ -98,6 +72,9 @@ impl Rpc for FindForks {
                     let Some(serial) = find_serial(&repository) else { continue };
                     if (self.searches_all_groups && serials.contains(&serial))
                         || has_source(&storage, &repository, &serials)?
+                        || (self.searches_all_groups
+                            && source_groups.contains(group)
+                            && lacks_sources(&storage, &repository)?)
                     {
                         forks.push(repository);
                     }
@@ -106,20 +83,6 @@ impl Rpc for FindForks {
             Ok(forks)
         };
         repositories.scan_voting_groups(find_forks).await
-    }
-}
-
-/// Returns the origin of `repository`, given the value of the register of its sources.
-pub(crate) fn find_origin(repository: &RepositoryId, sources: Option<&Bytes>) -> Serial {
-    let origin = sources.and_then(|sources| sources.first_chunk().copied());
-    origin.or(find_serial(repository)).expect("only a Git repository has an origin")
-}
-
-/// Returns the repositories from which the one with the register `sources` descends through forks alone.
-fn get_forked_sources(sources: &[u8]) -> &[Serial] {
-    match sources.as_chunks().0 {
-        [origin, repetition, later @ ..] if origin == repetition => later,
-        serials => serials,
     }
 }
 
@@ -160,6 +123,51 @@ impl Repositories {
         self.replicas.swap_register(credential, swap).await.map(drop).map_err(refuse_if_unknown)
     }
 
+    /// Makes the repository `name` a relative of those that have `origin`. Needs cluster version 8.
+    pub async fn add_origin(
+        self: &Arc<Self>,
+        credential: Credential,
+        name: &RepositoryName,
+        origin: Serial,
+    ) -> Result<()> {
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let repository = self.resolve_valid_name(name).await?.root.repository;
+            let expected = self.read_fork_sources(&repository).await?;
+            let own_serial = find_serial(&repository).expect("a name leads to a Git repository");
+            let mut serials = expected.as_ref().map_or_else(|| own_serial.repeat(2), |data| data.to_vec());
+            if origin == own_serial || serials.as_chunks().0.contains(&origin) {
+                return Ok(());
+            } else if serials.len() >= MAX_FORK_DEPTH * size_of::<Serial>() {
+                return Err(Error::InvalidRequest(format!(
+                    "{name} has max_fork_depth={MAX_FORK_DEPTH} sources"
+                )));
+            }
+            serials.extend(origin.repeat(2));
+            let (name, new) = (FORK_SOURCES_NAME.clone(), Some(serials.into()));
+            let swap = SwapRegister { repository, name, expected, new, removes_descendants: false };
+            if self.replicas.swap_register(credential, swap).await? {
+                return Ok(());
+            }
+        }
+        Err(build_contention_error(name))
+    }
+
+    /// Erases the interrupted forks whatever the `result` of the erasure of `erased`. The error has the failures of both.
+    pub(crate) async fn complete_erasure(
+        self: &Arc<Self>,
+        erased: Vec<RepositoryId>,
+        result: Result<Vec<ReplicaErasure>, ErasureFailures>,
+    ) -> Result<(Vec<ReplicaErasure>, Relatives), String> {
+        match (result, self.erase_interrupted_forks(erased).await) {
+            (Ok(erasures), Ok(relatives)) => Ok((erasures, relatives)),
+            (Ok(_), Err(error)) => Err(format!("the check of the forks failed: {error}")),
+            (Err(failures), Ok(_)) => Err(failures.to_string()),
+            (Err(failures), Err(error)) => {
+                Err(format!("{failures}, and the check of the forks failed: {error}"))
+            }
+        }
+    }
+
     /// Follows an erasure of `erased`. Erases the objects of the interrupted forks among their relatives, and returns the
     /// other relatives.
     pub(crate) async fn erase_interrupted_forks(
@@ -186,9 +194,10 @@ impl Repositories {
     async fn find_relatives(self: &Arc<Self>, erased: &[RepositoryId]) -> Result<BTreeSet<RepositoryId>> {
         let mut origins = BTreeSet::new();
         for repository in erased {
-            let serial = find_origin(repository, self.read_fork_sources(repository).await?.as_ref());
-            let key = RepositoryKey::Git { object_format: repository.get_object_format(), serial };
-            origins.insert(RepositoryId { group: repository.group, key });
+            for serial in list_origins(repository, self.read_fork_sources(repository).await?.as_ref()) {
+                let key = RepositoryKey::Git { object_format: repository.get_object_format(), serial };
+                origins.insert(RepositoryId { group: repository.group, key });
+            }
         }
         let searches_all_groups = self.context.has_version(ClusterVersion::V8);
         let groups = (!searches_all_groups).then(|| origins.iter().map(|origin| origin.group).collect());

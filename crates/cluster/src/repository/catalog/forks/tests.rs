@@ -5,7 +5,9 @@ use refquorum_git::{ObjectKind, PackData, PackWriter, hash_object};
 use refquorum_types::ObjectFormat;
 
 use super::*;
+use crate::collector::bundle_files::build_bundle_directory;
 use crate::object_transfer::fork_objects::MAX_CONCURRENT_FORK_COUNT;
+use crate::replica_host::register::SwapRegister;
 use crate::test_node::{TestNode, wait_until};
 use crate::{PurgeScope, RefUpdate, Relatives};
 
@@ -63,12 +65,10 @@ fn block_majority(replicas: &[Repository]) -> Vec<tokio::sync::SemaphorePermit<'
         .collect()
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn interrupted_fork_is_absent_and_an_erasure_of_the_source_removes_its_objects() {
-    let nodes = TestNode::start_cluster().await;
-    let replicas = TestNode::create_repository(&nodes).await;
+/// Returns a fork without a name, and its commit, which the first node has stored.
+async fn create_interrupted_fork(nodes: &[TestNode], replicas: &[Repository]) -> (RepositoryId, ObjectId) {
     let (source, repositories) = (&replicas[0], &replicas[0].repositories);
-    let (commit, permits) = (push_root_commit(source, b"secret").await, block_majority(&replicas));
+    let (commit, permits) = (push_root_commit(source, b"secret").await, block_majority(replicas));
     let wait_for_objects = async {
         let fork = wait_for_entry(repositories).await;
         wait_until("the coordinator has the objects", || has_object(&nodes[0], &fork, commit)).await;
@@ -79,6 +79,41 @@ async fn interrupted_fork_is_absent_and_an_erasure_of_the_source_removes_its_obj
         fork = wait_for_objects => fork,
     };
     drop(permits);
+    (fork, commit)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replica_that_has_missed_an_erasure_removes_the_objects_of_an_interrupted_fork() {
+    let nodes = TestNode::start_cluster().await;
+    let replicas = TestNode::create_repository(&nodes).await;
+    let (source, (fork, commit)) = (&replicas[0], create_interrupted_fork(&nodes, &replicas).await);
+    push_root_commit(source, b"harmless").await;
+    let confirmed = source.confirm_write(Credential::for_node()).await.unwrap();
+    confirmed.truncate_history(Some(Duration::ZERO), true).await.unwrap();
+    assert!(source.repositories.collector.complete_missed_erasure(&source.handle).await.unwrap());
+    assert!(!has_object(&nodes[0], &fork, commit));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn failed_erasure_removes_the_objects_of_an_interrupted_fork() {
+    let nodes = TestNode::start_cluster().await;
+    let replicas = TestNode::create_repository(&nodes).await;
+    let (source, (fork, commit)) = (&replicas[0], create_interrupted_fork(&nodes, &replicas).await);
+    let directory = build_bundle_directory(&nodes[4].cluster.context.config.data_directory, source.get_id());
+    std::fs::create_dir_all(directory.join("unnamed.bundle")).unwrap();
+    let purge =
+        source.repositories.purge_repositories(Credential::for_node(), source.get_name(), PurgeScope::All);
+    let message = purge.await.unwrap_err().to_string();
+    assert!(message.contains("not erased from e ("), "message={message}");
+    assert!(!nodes.iter().any(|node| has_object(node, &fork, commit)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn interrupted_fork_is_absent_and_an_erasure_of_the_source_removes_its_objects() {
+    let nodes = TestNode::start_cluster().await;
+    let replicas = TestNode::create_repository(&nodes).await;
+    let (source, repositories) = (&replicas[0], &replicas[0].repositories);
+    let (fork, commit) = create_interrupted_fork(&nodes, &replicas).await;
     let result = repositories.find_repository(&get_fork_name()).await;
     assert!(matches!(result, Err(Error::RepositoryNotFound(_))), "result={result:?}");
 
@@ -115,4 +150,35 @@ async fn fork_in_progress_loses_its_name_to_a_creation_and_survives_a_fence() {
             source.repositories.open_repository(&name, 0).await.unwrap().read_all_refs().await.unwrap();
         assert_eq!(refs.get_ref("refs/heads/main").map(|target| target.oid), (!is_created).then_some(commit));
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn transaction_of_a_fork_includes_its_sources() {
+    let nodes = TestNode::start_cluster().await;
+    let source = TestNode::create_repository(&nodes).await.remove(0);
+    create_fork(&source, push_root_commit(&source, b"secret").await).await.unwrap();
+    let fork = source.repositories.open_repository(&get_fork_name(), 0).await.unwrap();
+    let registers = fork.read_root_and_erasure_version().await.unwrap().0.0;
+    let get_transaction = |name: &RefName| registers.get_register(name.as_str()).unwrap().transaction;
+    assert_eq!(get_transaction(&FORK_SOURCES_NAME), get_transaction(&ROOT_NAME));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn erasure_names_a_fork_that_has_lost_its_sources() {
+    let nodes = TestNode::start_cluster().await;
+    let replicas = TestNode::create_repository(&nodes).await;
+    let (source, repositories, credential) =
+        (&replicas[0], &replicas[0].repositories, Credential::for_node());
+    create_fork(source, push_root_commit(source, b"secret").await).await.unwrap();
+    let deletion = SwapRegister {
+        repository: wait_for_entry(repositories).await,
+        name: FORK_SOURCES_NAME.clone(),
+        expected: Some(repositories.list_fork_sources(source).await.unwrap().into()),
+        new: None,
+        removes_descendants: false,
+    };
+    assert!(repositories.replicas.swap_register(credential, deletion).await.unwrap());
+    let relatives =
+        repositories.purge_repositories(credential, source.get_name(), PurgeScope::All).await.unwrap();
+    assert_eq!(relatives.others.live, [get_fork_name()].into());
 }
