@@ -98,6 +98,29 @@ fn refuses_the_pack_for_a_commit_that_was_collected_after_it_was_unshallowed() {
 }
 
 #[test]
+fn refuses_the_pack_after_a_rolling_restart_has_erased_the_record_of_its_list() {
+    let cluster = TestCluster::start_private(&[]);
+    let remote = cluster.create_remote();
+    let [clone] = clone_replaced_branch(&remote, ["--depth=1"]);
+    let output = fetch_through_two_nodes(&remote, &clone, "--unshallow", || {
+        for node_name in NODES {
+            remote.call_api(node_name, "POST", "/gc", &json!({"retention_seconds": 0})).expect_status(200);
+        }
+        for node_name in NODES {
+            cluster.kill_nodes(&[node_name]);
+            cluster.restart_nodes(&[node_name]);
+        }
+        remote.wait_for_refs(WEST_1);
+    });
+    assert!(!output.status.success(), "{output:?}");
+    clone.check_objects();
+    // Only a fetch that can conflict with a lost record is refused.
+    let other_clone = GitRepository::clone_remote(&["--depth=1", &remote.get_url(WEST_1)]);
+    other_clone.run_git(&["-c", "protocol.version=0", "fetch", "--unshallow"]);
+    assert_eq!(other_clone.count_commits("main"), 2);
+}
+
+#[test]
 fn deepens_a_branch_that_is_deleted_between_two_requests() {
     let cluster = TestCluster::get_shared();
     let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());

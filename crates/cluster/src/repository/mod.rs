@@ -124,7 +124,8 @@ impl Repositories {
             signed_receipt_lock: tokio::sync::Mutex::default(),
             advertisement_times: Default::default(),
             clone_tips: CloneTips::default(),
-            unshallowed_commits: UnshallowedCommits::default(),
+            // Only a node that has run before has a map at its start.
+            unshallowed_commits: UnshallowedCommits::new(replicas.context.require_map().is_ok()),
             has_contention: Arc::default(),
             replicas,
         }

@@ -22,14 +22,32 @@ use crate::{Error, Repository, Result};
 
 /// Longer than the negotiation of a fetch.
 const RECORD_LIFETIME: Duration = Duration::from_secs(600);
-/// The wait for each further peer once a majority has answered. A restart erases the records of one node.
+/// The wait for each further peer once a majority has answered.
 const MINORITY_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_TABLE_SIZE: usize = 32 << 20;
 /// The memory of a record without its bits.
 const RECORD_OVERHEAD: usize = 320;
 
-#[derive(Default)]
-pub(crate) struct UnshallowedCommits(Mutex<RecordTable>);
+pub(crate) struct UnshallowedCommits {
+    table: Mutex<RecordTable>,
+    /// The records that a restart has erased would have expired by this time.
+    complete_at: Instant,
+}
+
+impl UnshallowedCommits {
+    pub(crate) fn new(is_restart: bool) -> Self {
+        let delay = if is_restart { RECORD_LIFETIME } else { Duration::ZERO };
+        Self { table: Mutex::default(), complete_at: Instant::now() + delay }
+    }
+
+    /// Returns `None` if only a record that a restart has erased could conflict with `request`.
+    fn exchange_record(&self, request: &ExchangeUnshallowed) -> Option<bool> {
+        let has_conflict = self.table.lock().exchange_record(request);
+        let is_certain =
+            has_conflict || request.record.conflict_bits.is_empty() || Instant::now() >= self.complete_at;
+        is_certain.then_some(has_conflict)
+    }
+}
 
 #[derive(Default)]
 struct RecordTable {
@@ -113,7 +131,8 @@ impl Rpc for ExchangeUnshallowed {
     type Response = bool;
 
     async fn execute(self, repositories: &Arc<Repositories>, _caller: NodeId) -> RpcResult<bool> {
-        Ok(repositories.unshallowed_commits.0.lock().exchange_record(&self))
+        let has_conflict = repositories.unshallowed_commits.exchange_record(&self);
+        Ok(has_conflict.ok_or("a restart has erased the records of recent shallow lists")?)
     }
 }
 
@@ -122,8 +141,10 @@ impl Repository {
     pub async fn exchange_list_record(&self, record: ListRecord) -> Result<()> {
         let repository_hash = u64::from(crc32fast::hash(&encode_value(&self.handle.id)));
         let request = ExchangeUnshallowed { repository_hash, record };
+        let is_pack_request = !request.record.conflict_bits.is_empty();
+        let local_answer = self.repositories.unshallowed_commits.exchange_record(&request);
         let (mut has_conflict, mut voter_count) =
-            (self.repositories.unshallowed_commits.0.lock().exchange_record(&request), 1);
+            (local_answer == Some(true), usize::from(local_answer.is_some()));
         let mut responses = pin!(self.repositories.call_voters(self.handle.id.group, request));
         while let Some((_, has_peer_conflict)) = match voter_count >= QUORUM_SIZE {
             true => tokio::time::timeout(MINORITY_TIMEOUT, responses.next()).await.ok().flatten(),
@@ -131,7 +152,13 @@ impl Repository {
         } {
             (has_conflict, voter_count) = (has_conflict || has_peer_conflict, voter_count + 1);
         }
-        if voter_count < QUORUM_SIZE {
+        if voter_count < QUORUM_SIZE && is_pack_request {
+            return Err(Error::NoQuorum(format!(
+                "{voter_count} replicas answer and have not restarted in the last {} s, expected {QUORUM_SIZE}; \
+                 retry later or use protocol version 2",
+                RECORD_LIFETIME.as_secs()
+            )));
+        } else if voter_count < QUORUM_SIZE {
             return Err(Error::NoQuorum(format!("{voter_count} replicas answer, expected {QUORUM_SIZE}")));
         }
         if has_conflict {
@@ -160,6 +187,19 @@ mod tests {
             assert_eq!(table.exchange_record(&ExchangeUnshallowed { repository_hash: 0, record }), expected);
             tokio::time::advance(RECORD_LIFETIME * 2 / 3).await;
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn rules_out_no_conflict_until_the_records_before_a_restart_have_expired() {
+        let commits = UnshallowedCommits::new(true);
+        let exchange_record = |listed_bits, conflict_bits| {
+            let record = ListRecord { request_hash: 0, listed_bits, conflict_bits };
+            commits.exchange_record(&ExchangeUnshallowed { repository_hash: 0, record })
+        };
+        assert_eq!(exchange_record(vec![0b01], Vec::new()), Some(false));
+        assert_eq!([0b01, 0b10].map(|word| exchange_record(Vec::new(), vec![word])), [Some(true), None]);
+        tokio::time::advance(RECORD_LIFETIME).await;
+        assert_eq!(exchange_record(Vec::new(), vec![0b10]), Some(false));
     }
 
     #[test]
