@@ -22,6 +22,8 @@ const BLOCK_SIZE: u64 = 512;
 const MAX_INLINE_LINK_LENGTH: usize = 100;
 /// The name in the ustar header of an entry whose path is in a pax header.
 const PLACEHOLDER_PATH: &str = "long-path";
+/// Some readers skip a header without a name, or take it for the end of the archive.
+const PAX_HEADER_PATH: &str = "pax_header";
 /// Git's `core.bigFileThreshold`, above which it does not convert a file either.
 const MAX_CONVERTED_FILE_SIZE: u64 = 512 << 20;
 /// The memory of the state and the buffers of the gzip encoder.
@@ -87,11 +89,13 @@ impl<W: Write> TarWriter<'_, W> {
         (self.unix_seconds, self.placeholders) = self.reader.load_commit(oid, |commit| {
             (commit.get_commit_time().unsigned_abs(), Some(Placeholders::from_commit(oid, &commit)))
         })?;
-        let field = format!(" comment={oid}\n");
-        // The length of a record includes its own two digits.
-        let record = format!("{}{field}", field.len() + 2);
-        let mut header = self.build_header(EntryType::XGlobalHeader, 0o666, record.len() as u64)?;
-        Ok(self.builder.append_data(&mut header, "pax_global_header", record.as_bytes())?)
+        let record = encode_pax_record("comment", oid.to_string().as_bytes());
+        self.write_pax_header(EntryType::XGlobalHeader, "pax_global_header", &record)
+    }
+
+    fn write_pax_header(&mut self, entry_type: EntryType, name: &str, records: &[u8]) -> Result<()> {
+        let mut header = self.build_header(entry_type, 0o666, records.len() as u64)?;
+        Ok(self.builder.append_data(&mut header, name, records)?)
     }
 
     fn write_entry(&mut self, entry: &ArchiveEntry<'_>) -> Result<()> {
@@ -157,13 +161,24 @@ impl<W: Write> TarWriter<'_, W> {
     ///
     /// `Builder::append_data` would truncate a long `path`, and fail if the result is empty or ends with `..`.
     fn write_header(&mut self, mut header: Header, path: &[u8], long_target: Option<&[u8]>) -> Result<()> {
-        let mut extensions = Vec::from_iter(long_target.map(|target| ("linkpath", target)));
+        let mut records = long_target.map_or(Vec::new(), |target| encode_pax_record("linkpath", target));
+        let unnamed_header = header.clone();
         if header.set_path(OsStr::from_bytes(path)).is_err() {
+            header = unnamed_header;
             header.set_path(PLACEHOLDER_PATH)?;
-            extensions.push(("path", path));
+            records.extend(encode_pax_record("path", path));
+        }
+        if !records.is_empty() {
+            self.write_pax_header(EntryType::XHeader, PAX_HEADER_PATH, &records)?;
         }
         header.set_cksum();
-        self.builder.append_pax_extensions(extensions)?;
         Ok(self.builder.append(&header, io::empty())?)
     }
+}
+
+fn encode_pax_record(key: &str, value: &[u8]) -> Vec<u8> {
+    let field = [b" ", key.as_bytes(), b"=", value, b"\n"].concat();
+    // The length of a record includes its own digits.
+    let add_digits = |length: usize| field.len() + length.ilog10() as usize + 1;
+    [add_digits(add_digits(field.len())).to_string().as_bytes(), &field].concat()
 }
