@@ -1,7 +1,8 @@
 //! Passes a request to a node that can answer it.
 
 use http::header::{
-    ACCEPT_ENCODING, AUTHORIZATION, CONNECTION, DATE, IF_NONE_MATCH, IF_RANGE, RANGE, TRANSFER_ENCODING,
+    ACCEPT_ENCODING, AUTHORIZATION, CONNECTION, DATE, IF_MATCH, IF_NONE_MATCH, IF_RANGE, RANGE,
+    TRANSFER_ENCODING,
 };
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Request};
@@ -69,8 +70,6 @@ pub(crate) async fn forward_call(
         for name in [
             AUTHORIZATION,
             ACCEPT_ENCODING,
-            IF_NONE_MATCH,
-            IF_RANGE,
             RANGE,
             GIT_PROTOCOL_HEADER,
             IDEMPOTENCY_KEY_HEADER,
@@ -79,6 +78,11 @@ pub(crate) async fn forward_call(
         ] {
             if let Some(value) = call.head.headers.get(&name) {
                 request.headers_mut().insert(name, value.clone());
+            }
+        }
+        for name in [IF_MATCH, IF_NONE_MATCH, IF_RANGE] {
+            for value in call.head.headers.get_all(&name) {
+                request.headers_mut().append(&name, value.clone());
             }
         }
         request.headers_mut().insert(REQUEST_ID_HEADER, call.request_id.to_header_value());

@@ -3,8 +3,8 @@
 use std::io::{self, Write};
 use std::ops::{Bound, Range};
 
-use headers::{AcceptRanges, ContentLength, ContentRange, ETag, HeaderMapExt, IfNoneMatch, IfRange};
-use http::header::X_CONTENT_TYPE_OPTIONS;
+use headers::{AcceptRanges, ContentLength, ContentRange, ETag, HeaderMapExt, IfMatch, IfNoneMatch};
+use http::header::{IF_MATCH, IF_RANGE, X_CONTENT_TYPE_OPTIONS};
 use http::{HeaderMap, HeaderValue, StatusCode};
 use refquorum_cluster::{Pin, Repository};
 use refquorum_git::object::parse_oid;
@@ -41,9 +41,8 @@ impl Write for RangeWriter<'_> {
 }
 
 /// Returns the requested range, which is empty if it is unsatisfiable. A request for several gets the whole file.
-fn select_range(headers: &HeaderMap, etag: &ETag, size: u64) -> Option<Range<u64>> {
-    let is_current =
-        headers.typed_get::<IfRange>().is_none_or(|condition| !condition.is_modified(Some(etag), None));
+fn select_range(headers: &HeaderMap, etag: &str, size: u64) -> Option<Range<u64>> {
+    let is_current = headers.get_all(IF_RANGE).iter().all(|value| value == etag);
     let header = headers.typed_get::<headers::Range>().filter(|_| is_current)?;
     match header.satisfiable_ranges(size).take(2).collect::<Vec<_>>()[..] {
         [(Bound::Included(start), Bound::Unbounded)] => Some(start..size),
@@ -57,6 +56,7 @@ fn select_range(headers: &HeaderMap, etag: &ETag, size: u64) -> Option<Range<u64
 /// Read a file of any size, or the target of a symbolic link.
 #[utoipa::path(get, path = "/repos/{owner}/{name}/files/{path}", params(
     ("revision" = Option<String>, Query, description = "`HEAD`, which is the default, a ref name or a full oid"),
+    ("If-Match" = Option<String>, Header, description = "The request gets 412 unless this has the `ETag`, or is `*`"),
     ("If-None-Match" = Option<String>, Header, description = "Values of `ETag` that the client has"),
     ("Range" = Option<String>, Header, description = "One range of bytes"),
     ("If-Range" = Option<String>, Header, description = "`Range` applies only if this is the `ETag`"),
@@ -76,6 +76,7 @@ pub(crate) async fn read_file(call: &Call<'_>, repository: &Repository, path: &s
 
 /// Read a blob of any size.
 #[utoipa::path(get, path = "/repos/{owner}/{name}/blobs/{oid}", params(
+    ("If-Match" = Option<String>, Header, description = "The request gets 412 unless this has the `ETag`, or is `*`"),
     ("If-None-Match" = Option<String>, Header, description = "Values of `ETag` that the client has"),
     ("Range" = Option<String>, Header, description = "One range of bytes"),
     ("If-Range" = Option<String>, Header, description = "`Range` applies only if this is the `ETag`"),
@@ -117,8 +118,16 @@ async fn serve_blob(
         }
     })
     .await?;
-    let (headers, etag) = (&call.head.headers, format!("\"{oid}\"").parse().expect("an oid is hexadecimal"));
-    let mut response = match select_range(headers, &etag, size) {
+    let (headers, etag_text) = (&call.head.headers, format!("\"{oid}\""));
+    let etag: ETag = etag_text.parse().expect("an oid is hexadecimal");
+    let fails_precondition = headers.contains_key(IF_MATCH)
+        && !headers.typed_get::<IfMatch>().is_some_and(|tags| tags.precondition_passes(&etag));
+    let mut response = match select_range(headers, &etag_text, size) {
+        _ if fails_precondition => {
+            let message = format!("header If-Match does not have the ETag {etag_text}");
+            let error = Error::new(StatusCode::PRECONDITION_FAILED, "precondition_failed", message);
+            build_error_response(&error, true)
+        }
         _ if headers.typed_get::<IfNoneMatch>().is_some_and(|tags| !tags.precondition_passes(&etag)) => {
             build_response(StatusCode::NOT_MODIFIED, BLOB_TYPE, create_empty_body())
         }
