@@ -1,6 +1,7 @@
 //! Ancestor tests, merge bases and ranges.
 
 use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
 use foldhash::{HashMap, HashSet};
 use refquorum_types::ObjectId;
@@ -30,8 +31,9 @@ impl CommitGraph<'_> {
     /// Returns the common ancestors that no other one reaches, newest first, like `git merge-base --all`.
     pub fn find_merge_bases(&mut self, left: &ObjectId, right: &ObjectId) -> Result<Vec<ObjectId>> {
         let (mut walk, mut candidates) = (MarkingWalk::default(), Vec::new());
-        walk.mark_nodes(&[self.add_node(left)], LEFT);
-        walk.mark_nodes(&[self.add_node(right)], RIGHT);
+        let (left, right) = (self.add_node(left), self.add_node(right));
+        walk.mark_nodes(&[left], LEFT);
+        walk.mark_nodes(&[right], RIGHT);
         let select_queue = |marks| match marks {
             LEFT | BOTH => Queue::Left,
             RIGHT => Queue::Right,
@@ -47,8 +49,42 @@ impl CommitGraph<'_> {
         candidates.retain(|index| walk.get_marks(*index) == BOTH);
         drop(walk);
         self.remove_redundant_nodes(&mut candidates)?;
+        let times: HashSet<_> = candidates.iter().map(|index| self.get_node(*index).time).collect();
+        if times.len() < candidates.len() {
+            candidates = self.sort_by_discovery(left, right, &candidates)?;
+        }
         candidates.sort_by_key(|index| Reverse(self.get_node(*index).time));
         Ok(candidates.into_iter().map(|index| self.get_node(index).oid).collect())
+    }
+
+    /// Returns the merge `bases` in the order in which Git finds them without a commit-graph file. Git keeps that order
+    /// for equal times. Unlike [`MarkingWalk`], it has one queue, whose entries stay valid when their commit gains a mark.
+    fn sort_by_discovery(
+        &mut self,
+        left: NodeIndex,
+        right: NodeIndex,
+        bases: &[NodeIndex],
+    ) -> Result<Vec<NodeIndex>> {
+        let (mut missing_bases, mut sorted) = (HashSet::from_iter(bases.iter().copied()), Vec::new());
+        let (mut all_marks, mut queue) = (HashMap::<_, Marks>::default(), BinaryHeap::new());
+        let (mut unqueued, mut insertion_count) = (vec![(left, LEFT), (right, RIGHT)], 0u64);
+        while !missing_bases.is_empty() {
+            for (index, new_mark) in unqueued.drain(..) {
+                let marks = all_marks.entry(index).or_default();
+                if *marks & new_mark == 0 {
+                    *marks |= new_mark;
+                    insertion_count += 1;
+                    queue.push((self.load_node(index)?.time, Reverse(insertion_count), index));
+                }
+            }
+            let (.., index) = queue.pop().expect("both tips reach each base");
+            match all_marks[&index] {
+                // No ancestor of a common ancestor is or reaches a base.
+                BOTH => sorted.extend(missing_bases.take(&index)),
+                mark => unqueued.extend(self.get_node(index).parents.iter().map(|parent| (*parent, mark))),
+            }
+        }
+        Ok(sorted)
     }
 
     /// Returns those of the distinct `commits` that no other one reaches, like `git merge-base --independent`.

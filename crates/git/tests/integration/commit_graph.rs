@@ -246,3 +246,34 @@ fn a_page_of_a_log_does_not_read_the_earlier_pages() {
         assert!(max_lookup_count <= 52, "max_lookup_count={max_lookup_count}");
     }
 }
+
+#[test]
+fn orders_merge_bases_of_equal_time_like_git() {
+    let (repository, mut random) = (Repository::new(SHA1), StdRng::seed_from_u64(1));
+    let (mut pairs, mut all_commits) = (Vec::new(), Vec::new());
+    for history_index in 0..100 {
+        let (mut commits, mut time) = (Vec::<ObjectId>::new(), 1000);
+        for index in 0..12 {
+            let mut parents: Vec<_> =
+                (0..index.min(2)).map(|_| commits[random.random_range(index.max(4) - 4..index)]).collect();
+            parents.dedup();
+            time += i64::from(random.random_bool(0.25));
+            commits.push(insert_commit(&repository, &parents, time, &format!("{history_index} {index}")));
+        }
+        pairs.extend(
+            [(10, 11), (11, 10), (9, 10), (11, 9)].map(|(left, right)| (commits[left], commits[right])),
+        );
+        all_commits.extend(commits);
+    }
+    let (git, mut multiple_base_count) = (GitDirectory::init_repository(SHA1), 0);
+    git.pipe_git("index-pack --stdin", &repository.generate_pack(&all_commits, &[]));
+    for (left, right) in pairs {
+        let bases = CommitGraph::new(repository.get_reader()).find_merge_bases(&left, &right).unwrap();
+        if bases.len() > 1 {
+            let actual = Vec::from_iter(bases.iter().map(ToString::to_string)).join("\n");
+            assert_eq!(actual, git.run_git(&format!("merge-base --all {left} {right}")));
+            multiple_base_count += 1;
+        }
+    }
+    assert!(multiple_base_count > 30, "multiple_base_count={multiple_base_count}");
+}
