@@ -42,6 +42,7 @@ pub struct ObjectReader<'a> {
     /// Caches the result of each delta in a chain, and not only the whole object at its root.
     pub(crate) caches_delta_results: bool,
     pub(crate) reservation: Option<&'a Reservation>,
+    pub(crate) has_empty_tree: bool,
 }
 
 impl<'a> ObjectReader<'a> {
@@ -53,12 +54,30 @@ impl<'a> ObjectReader<'a> {
             caches_entries: false,
             caches_delta_results: true,
             reservation: None,
+            has_empty_tree: false,
         }
     }
 
     /// Charges the objects that are read, and the tables of traversals and validation, to `reservation`.
     pub fn with_reservation(self, reservation: &'a Reservation) -> Self {
         Self { reservation: Some(reservation), ..self }
+    }
+
+    /// Also reads the empty tree if it is not stored, as Git does. Not for a reader that validates or writes a pack.
+    pub fn with_empty_tree(self) -> Self {
+        Self { has_empty_tree: true, ..self }
+    }
+
+    fn is_implicit_tree(&self, oid: &ObjectId) -> bool {
+        self.has_empty_tree && oid.is_empty_tree()
+    }
+
+    fn find_entry(&self, oid: &ObjectId) -> Result<Option<StoredEntry>> {
+        if self.is_implicit_tree(oid) {
+            let header = EntryHeader::describe_whole(ObjectKind::Tree, 0, &[]);
+            return Ok(Some(StoredEntry { oid: *oid, header, file: 0, offset: 0 }));
+        }
+        Ok(self.source.find_entry(oid)?)
     }
 
     /// Charges memory that the caller holds until the end of its task.
@@ -87,7 +106,7 @@ impl<'a> ObjectReader<'a> {
 
     /// Returns the kind and size of `oid`, or `None` if it is not stored.
     pub fn find_header(&self, oid: &ObjectId) -> Result<Option<EntryHeader>> {
-        Ok(self.source.find_entry(oid)?.map(|entry| entry.header))
+        Ok(self.find_entry(oid)?.map(|entry| entry.header))
     }
 
     /// Reads a whole object into memory. Fails with [`Error::MissingObject`] if it is not stored.
@@ -221,7 +240,7 @@ impl<'a> ObjectReader<'a> {
     }
 
     pub(crate) fn get_entry(&self, oid: &ObjectId) -> Result<StoredEntry> {
-        self.source.find_entry(oid)?.ok_or(Error::MissingObject { oid: *oid })
+        self.find_entry(oid)?.ok_or(Error::MissingObject { oid: *oid })
     }
 
     pub(crate) fn find_cached_object(&self, oid: &ObjectId) -> Option<CachedObject> {
@@ -287,6 +306,13 @@ impl<'a> ObjectReader<'a> {
     }
 
     pub(crate) fn resolve_uncached_entry(&self, entry: &StoredEntry) -> Result<CachedObject> {
+        // It stays out of the cache, because other readers take a cached object for a stored one.
+        if self.is_implicit_tree(&entry.oid) {
+            return Ok(CachedObject {
+                object: Object { kind: ObjectKind::Tree, data: Bytes::new() },
+                depth: 0,
+            });
+        }
         let mut entry = *entry;
         for _ in 0..MAX_CHAIN_ATTEMPT_COUNT {
             match self.resolve_chain(entry) {

@@ -29,6 +29,49 @@ fn resolves_short_names_in_the_order_of_git() {
 }
 
 #[test]
+fn resolves_a_name_that_is_the_oid_of_no_object() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local, name) = (cluster.create_remote(), GitRepository::create_empty(), "a".repeat(40));
+    let oid = local.commit_file("file", "text");
+    local.run_git(&["push", &remote.get_url(EAST_1), "main", &format!("main:refs/heads/{name}")]);
+    assert_eq!(remote.send_get(WEST_1, &format!("/commits/{name}")).expect_json(200)["oid"], oid);
+    let comparison = remote.send_get(WEST_1, &format!("/compare?base={name}&head={oid}")).expect_json(200);
+    assert_eq!(comparison["base"], oid);
+    for route in [format!("/blobs/{name}"), format!("/compare?base={name}&head={}", "b".repeat(40))] {
+        assert_eq!(remote.send_get(WEST_1, &route).expect_error(404), "object_not_found", "route={route}");
+    }
+}
+
+#[test]
+fn reads_the_empty_tree_without_storing_it() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    local.commit_file("a", "text\n");
+    local.commit_file("b", "text\n");
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    let tree = local.run_git(&["hash-object", "-t", "tree", "/dev/null"]);
+    for (field, marker) in [("base", "+text"), ("head", "-text")] {
+        let route = format!("/compare?{field}={tree}&patch=true&renames=true&limit=1");
+        let files = list_all_pages(&remote, &route, "files");
+        assert_eq!(files.len(), 2, "field={field}");
+        assert_contains(get_text(&files[1]["patch"]), marker);
+    }
+    assert_eq!(
+        remote.send_get(EAST_1, &format!("/trees?revision={tree}")).expect_json(200)["entries"],
+        json!([])
+    );
+    let archive = remote.send_get(EAST_1, &format!("/archive?revision={tree}&format=tar")).expect_status(200);
+    assert_eq!(archive.text, "\0".repeat(1024));
+    assert_eq!(
+        remote.send_get(EAST_1, &format!("/files/a?revision={tree}")).expect_error(404),
+        "path_not_found"
+    );
+    remote.send_get(EAST_1, &format!("/commits/{tree}")).expect_status(422);
+    let response = remote.update_refs(EAST_1, &[("refs/tags/empty", None, Some(&tree))]);
+    assert_eq!(response.expect_error(422), "missing_object");
+}
+
+#[test]
 fn later_pages_show_the_objects_of_the_first_until_they_are_collected() {
     let cluster = TestCluster::get_shared();
     let (remote, local) = (cluster.create_remote(), GitRepository::create_with_history(12));
@@ -107,8 +150,18 @@ fn serves_ranges_and_conditional_requests_also_through_a_node_without_a_replica(
                 &[("Range", "bytes=0-1,5-6")],
                 &[("Range", "bytes=5-1")],
                 &[("Range", "bytes=0-1"), ("If-Range", "\"other\"")],
+                &[("Range", "bytes=0-1"), ("If-Range", &oid)],
+                &[("Range", "bytes=0-1"), ("If-Range", "")],
+                &[("Range", "bytes=0-1"), ("If-Range", &etag), ("If-Range", "\"other\"")],
+                &[("If-Match", "*")],
+                &[("If-Match", "\"other\""), ("If-Match", &etag)],
             ] {
                 assert!(send_request(headers).expect_status(200).text == content, "headers={headers:?}");
+            }
+            send_request(&[("If-Match", &etag), ("Range", "bytes=0-1")]).expect_status(206);
+            for tags in ["\"other\"", &format!("W/{etag}"), &oid, ""] {
+                let response = send_request(&[("If-Match", tags), ("Range", "bytes=0-1")]);
+                assert_eq!(response.expect_error(412), "precondition_failed", "tags={tags}");
             }
         }
         for route in ["/log", "/merge-bases", "/compare", "/archive?format=tar", "/files/empty"] {

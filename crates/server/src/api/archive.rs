@@ -74,7 +74,8 @@ pub(crate) async fn read_archive(call: &Call<'_>, repository: &Repository) -> Re
         call.request_id.as_str(),
         move |reservation, output| {
             let _pins = pins;
-            archive.write_archive(repository.get_reader().with_reservation(reservation), format, output)?;
+            let reader = repository.get_reader().with_empty_tree().with_reservation(reservation);
+            archive.write_archive(reader, format, output)?;
             task_completion.get_or_init(|| ());
             Ok(())
         },

@@ -57,8 +57,9 @@ impl CursorCodec {
 pub(super) async fn pin_cursor_objects(repository: &Repository, oids: &[ObjectId]) -> Result<Vec<Pin>> {
     repository.read_refs([]).await?;
     let hash_kind = repository.get_object_format().to_hash_kind();
+    let stored_oids = Vec::from_iter(oids.iter().copied().filter(|oid| !oid.is_empty_tree()));
     if oids.iter().all(|oid| oid.kind() == hash_kind)
-        && let Some(pin) = super::revisions::pin_all_objects(repository, oids).await?
+        && let Some(pin) = super::revisions::pin_all_objects(repository, &stored_oids).await?
     {
         return Ok(vec![pin]);
     }

@@ -13,7 +13,7 @@ use refquorum_transport::body::create_empty_body;
 use refquorum_types::ObjectId;
 
 use super::contents::{find_path, get_header};
-use super::revisions::{Revision, read_objects, resolve_revisions};
+use super::revisions::{OID_FIELD, Revision, read_objects, resolve_revisions};
 use crate::call::{Call, decode_component};
 use crate::error::{Error, Result};
 use crate::response::{Response, build_error_response, build_response};
@@ -89,7 +89,7 @@ pub(crate) async fn read_file(call: &Call<'_>, repository: &Repository, path: &s
     (status = 304, description = "`If-None-Match` names the blob's `ETag`"),
 ))]
 pub(crate) async fn read_blob(call: &Call<'_>, repository: &Repository, oid: &str) -> Result<Response> {
-    let (revision, format) = (Revision { field: "oid", value: oid }, repository.get_object_format());
+    let (revision, format) = (Revision { field: OID_FIELD, value: oid }, repository.get_object_format());
     if parse_oid(format, &decode_component(oid)).is_none() {
         return Err(Error::from_invalid(format_args!(
             "{}, expected a full {} oid",

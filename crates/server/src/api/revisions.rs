@@ -24,6 +24,19 @@ enum Target {
     Oid(ObjectId),
     /// The first of these refs that exists.
     Refs(Vec<RefName>),
+    /// The oid of no stored object, and the refs that it abbreviates as a name.
+    AbsentOid(ObjectId, Vec<RefName>),
+}
+
+/// The field of a route that accepts only an oid.
+pub(super) const OID_FIELD: &str = "oid";
+
+fn expand_short_name(name: &str) -> Vec<RefName> {
+    expand_ref_name(name).filter_map(|name| RefName::parse_bytes(name.as_bytes()).ok()).collect()
+}
+
+fn build_missing_object_error(revision: &Revision<'_>, oid: &ObjectId) -> Error {
+    Error::from_not_found("object_not_found", format_args!("{}: object {oid} not found", revision.field))
 }
 
 impl<'a> Revision<'a> {
@@ -44,9 +57,7 @@ impl<'a> Revision<'a> {
         let names = match (RefName::parse_bytes(&value), str::from_utf8(&value)) {
             (Ok(name), _) => vec![name],
             (_, Ok("HEAD")) => vec![repository.get_default_branch().clone()],
-            (_, Ok(name)) => {
-                expand_ref_name(name).filter_map(|name| RefName::parse_bytes(name.as_bytes()).ok()).collect()
-            }
+            (_, Ok(name)) => expand_short_name(name),
             _ => Vec::new(),
         };
         if names.is_empty() {
@@ -79,51 +90,71 @@ pub(super) async fn resolve_revisions(
     repository: &Repository,
     revisions: &[Revision<'_>],
 ) -> Result<(Vec<ObjectId>, Vec<Pin>)> {
-    let targets =
+    let mut targets =
         revisions.iter().map(|revision| revision.parse_target(repository)).collect::<Result<Vec<_>>>()?;
+    loop {
+        if let Some(resolution) = resolve_targets(repository, revisions, &mut targets).await? {
+            return Ok(resolution);
+        }
+    }
+}
+
+/// Returns `None` once it has replaced an oid by a [`Target::AbsentOid`], which needs another view of the refs.
+async fn resolve_targets(
+    repository: &Repository,
+    revisions: &[Revision<'_>],
+    targets: &mut [Target],
+) -> Result<Option<(Vec<ObjectId>, Vec<Pin>)>> {
     let mut selectors = Vec::new();
-    for target in &targets {
-        if let Target::Refs(names) = target {
+    for target in &*targets {
+        if let Target::Refs(names) | Target::AbsentOid(_, names) = target {
             selectors.extend(names.iter().cloned().map(Selector::Name));
         }
     }
     // Even without a ref, this node may have missed the deletion of the repository.
     let snapshot = repository.read_refs(selectors).await?;
-    let mut resolutions = Vec::new();
+    let find_ref =
+        |names: &[RefName]| names.iter().find_map(|name| Some(snapshot.get_ref(name.as_str())?.oid));
+    let (mut oids, mut pins) = (Vec::new(), Vec::new());
     for (revision, target) in revisions.iter().zip(targets) {
-        resolutions.push(match target {
+        let oid = match &*target {
             Target::Oid(oid) => {
-                let build_error = || {
-                    Error::from_not_found(
-                        "object_not_found",
-                        format_args!("{}: object {oid} not found", revision.field),
-                    )
-                };
-                (oid, pin_object(repository, oid).await?.ok_or_else(build_error)?)
-            }
-            Target::Refs(names) => {
-                let Some(target) = names.iter().find_map(|name| snapshot.get_ref(name.as_str())) else {
-                    let reason = match &names[..] {
-                        [name] if name == repository.get_default_branch() => format!("ref {name} not found"),
-                        _ => "ref not found".into(),
+                if !oid.is_empty_tree() {
+                    let Some(pin) = pin_object(repository, *oid).await? else {
+                        if revision.field == OID_FIELD {
+                            return Err(build_missing_object_error(revision, oid));
+                        }
+                        let name = String::from_utf8_lossy(&decode_component(revision.value)).into_owned();
+                        *target = Target::AbsentOid(*oid, expand_short_name(&name));
+                        return Ok(None);
                     };
-                    return Err(Error::from_not_found(
-                        "ref_not_found",
-                        format_args!("{}: {reason}", revision.format_field()),
-                    ));
-                };
-                let pin = repository.pin_objects(vec![target.oid]).await?;
-                if !pin.is_complete() {
-                    return Err(Error::from_overload(format_args!(
-                        "{} was rewritten and collected during the request",
-                        revision.format_field()
-                    )));
+                    pins.push(pin);
                 }
-                (target.oid, pin)
+                oids.push(*oid);
+                continue;
             }
-        });
+            Target::AbsentOid(oid, names) => {
+                find_ref(names).ok_or_else(|| build_missing_object_error(revision, oid))?
+            }
+            Target::Refs(names) => find_ref(names).ok_or_else(|| {
+                let reason = match &names[..] {
+                    [name] if name == repository.get_default_branch() => format!("ref {name} not found"),
+                    _ => "ref not found".into(),
+                };
+                Error::from_not_found("ref_not_found", format_args!("{}: {reason}", revision.format_field()))
+            })?,
+        };
+        let pin = repository.pin_objects(vec![oid]).await?;
+        if !pin.is_complete() {
+            return Err(Error::from_overload(format_args!(
+                "{} was rewritten and collected during the request",
+                revision.format_field()
+            )));
+        }
+        oids.push(oid);
+        pins.push(pin);
     }
-    Ok(resolutions.into_iter().unzip())
+    Ok(Some((oids, pins)))
 }
 
 /// Runs `task` on a blocking thread, which holds `pins` even if the request is dropped.
@@ -137,7 +168,7 @@ pub(super) async fn read_objects<T: Send + 'static>(
     let tasks = &call.server.blocking_tasks;
     tasks
         .run_query_task(id, move |reservation| {
-            Ok((task(repository.get_reader().with_reservation(reservation))?, pins))
+            Ok((task(repository.get_reader().with_empty_tree().with_reservation(reservation))?, pins))
         })
         .await
 }
