@@ -11,7 +11,7 @@ use refquorum_types::ObjectId;
 
 use self::attributes::{ATTRIBUTES_FILE_NAME, AttributeStack};
 use self::conversion::Conversion;
-use crate::diff::{FileVersion, TreeComparison};
+use crate::diff::{FileVersion, TraversalCost, TreeComparison};
 use crate::error::quote_bytes;
 use crate::ingest::check_entry_name;
 use crate::object::TreeIterator;
@@ -71,8 +71,8 @@ impl Archive {
         visit_entry: &mut dyn FnMut(ArchiveEntry<'_>) -> Result<()>,
     ) -> Result<()> {
         let (mut listing, mut attributes) =
-            (TreeComparison::new(reader, None, self.tree), AttributeStack::new()?);
-        enter_directory(&reader, &mut attributes, b"", 0, &self.tree)?;
+            (TreeComparison::new(reader, None, self.tree), AttributeStack::new(reader)?);
+        enter_directory(&reader, &mut attributes, &mut listing.cost, b"", 0, &self.tree)?;
         // The depth, path length and version of each directory above the current path that is not visited yet.
         let mut pending_directories = Vec::<(usize, usize, FileVersion)>::new();
         while let Some(change) = listing.next().transpose()? {
@@ -83,12 +83,14 @@ impl Archive {
             }
             pending_directories
                 .truncate(pending_directories.partition_point(|(other_depth, ..)| *other_depth < depth));
-            listing.cost.charge_units(attributes.estimate_match_cost(path))?;
             let is_blob = version.mode.get_link_kind() == Some(ObjectKind::Blob);
-            match (attributes.find_conversion(path, depth, !is_blob), change.is_directory()) {
+            match (
+                attributes.find_conversion(&mut listing.cost, path, depth, !is_blob)?,
+                change.is_directory(),
+            ) {
                 (None, true) => listing.skip_directory(),
                 (Some(_), true) => {
-                    enter_directory(&reader, &mut attributes, path, depth, &version.oid)?;
+                    enter_directory(&reader, &mut attributes, &mut listing.cost, path, depth, &version.oid)?;
                     pending_directories.push((depth, path.len(), version));
                 }
                 (conversion, false) => {
@@ -120,7 +122,8 @@ fn reject_path(path: &[u8], reason: &str) -> Error {
 /// Checks the names in a tree, which an import may have stored unchecked, and adds its attributes.
 fn enter_directory(
     reader: &ObjectReader<'_>,
-    attributes: &mut AttributeStack,
+    attributes: &mut AttributeStack<'_>,
+    cost: &mut TraversalCost,
     path: &[u8],
     depth: usize,
     oid: &ObjectId,
@@ -141,7 +144,7 @@ fn enter_directory(
         if entry.name == ATTRIBUTES_FILE_NAME.as_bytes()
             && FileVersion::new(entry.mode, entry.oid).is_regular_file()
         {
-            attributes.push_file(reader, path, depth, &entry.oid)?;
+            attributes.push_file(cost, path, depth, &entry.oid)?;
         }
     }
     Ok(())

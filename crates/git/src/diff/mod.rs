@@ -6,6 +6,7 @@ mod renames;
 mod similarity;
 mod trees;
 
+pub(crate) use cost::TraversalCost;
 pub use patch::{PatchBuilder, PatchOmission};
 pub use renames::Renames;
 pub use trees::{FileVersion, PathChange, TreeComparison, TreePosition};
