@@ -120,13 +120,29 @@ impl<'a> ObjectReader<'a> {
     }
 
     pub(crate) fn stream_entry(&self, entry: &StoredEntry, output: &mut dyn Write) -> Result<()> {
-        if entry.header.delta.is_some() || entry.header.size <= MAX_CACHED_BLOB_SIZE as u64 {
-            return Ok(output.write_all(&self.resolve_entry(entry)?.object.data)?);
-        }
-        self.stream_whole_entry(entry, |chunk| {
-            self.check_cancellation()?;
+        self.visit_chunks(entry, self.load_unstreamed_data(entry)?.as_deref(), &mut |chunk| {
             Ok(output.write_all(chunk)?)
         })
+    }
+
+    /// Returns the content of `entry`, unless that is large and can be inflated in chunks.
+    pub(crate) fn load_unstreamed_data(&self, entry: &StoredEntry) -> Result<Option<Bytes>> {
+        let is_streamed = entry.header.delta.is_none() && entry.header.size > MAX_CACHED_BLOB_SIZE as u64;
+        (!is_streamed).then(|| Ok(self.resolve_entry(entry)?.object.data)).transpose()
+    }
+
+    /// `data` is the result of [`Self::load_unstreamed_data`] for `entry`.
+    pub(crate) fn visit_chunks(
+        &self,
+        entry: &StoredEntry,
+        data: Option<&[u8]>,
+        visit_chunk: &mut dyn FnMut(&[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let visit_chunk = |chunk: &[u8]| self.check_cancellation().and_then(|()| visit_chunk(chunk));
+        match data {
+            Some(data) => data.chunks(CHUNK_SIZE).try_for_each(visit_chunk),
+            None => self.stream_whole_entry(entry, visit_chunk),
+        }
     }
 
     /// Returns the kind of `oid` and the value for a ref that points to it.

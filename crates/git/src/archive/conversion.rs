@@ -1,10 +1,13 @@
 //! The changes that the attributes `ident`, `eol` and `export-subst` make to a file.
+//!
+//! A file is converted in chunks, and read once for each of its class, its length and its bytes.
 
-use memchr::{memchr, memmem};
+use memchr::{memchr, memchr2};
 use refquorum_types::ObjectId;
 
 use super::placeholders::Placeholders;
-use crate::Result;
+use crate::error::check_limit;
+use crate::{MAX_BUFFERED_OBJECT_SIZE, Result};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum LineEnding {
@@ -21,94 +24,157 @@ pub(super) struct Conversion {
     pub(super) expands_formats: bool,
 }
 
-/// Gets the length that an output is about to reach.
-type ChargeLength<'a> = &'a dyn Fn(usize) -> Result<()>;
+pub(super) type VisitChunk<'a> = &'a mut dyn FnMut(&[u8]) -> Result<()>;
+/// Passes a whole content to its argument.
+type ReadContent<'a> = &'a dyn Fn(VisitChunk<'_>) -> Result<()>;
+
+pub(super) struct ConversionInput<'a> {
+    pub(super) oid: &'a ObjectId,
+    pub(super) read_content: ReadContent<'a>,
+    pub(super) placeholders: Option<&'a Placeholders>,
+    /// Gets the length of a keyword that is about to be buffered.
+    pub(super) charge_length: &'a dyn Fn(usize) -> Result<()>,
+}
 
 impl Conversion {
-    pub(super) fn convert_content(
-        self,
-        oid: &ObjectId,
-        mut content: Vec<u8>,
-        placeholders: Option<&Placeholders>,
-        charge_length: ChargeLength<'_>,
-    ) -> Result<Vec<u8>> {
-        if self.expands_id {
-            let expansion = format!("$Id: {oid} $");
-            content = expand_keywords(&content, b"$Id", charge_length, |argument| {
-                is_git_id(argument).then(|| vec![expansion.as_bytes()])
-            })?;
+    /// Replaces [`LineEnding::CrlfIfText`] by the line ending for `input`.
+    pub(super) fn classify_content(self, input: &ConversionInput<'_>) -> Result<Self> {
+        if self.line_ending != LineEnding::CrlfIfText {
+            return Ok(self);
         }
-        if self.line_ending == LineEnding::Crlf
-            || self.line_ending == LineEnding::CrlfIfText && is_lf_text(&content)
-        {
-            charge_length(2 * content.len())?;
-            content = convert_to_crlf(&content);
+        let mut statistics = TextStatistics::default();
+        self.expand_ids(input, &mut |chunk| {
+            statistics.count_bytes(chunk);
+            Ok(())
+        })?;
+        let line_ending = if statistics.is_lf_text() { LineEnding::Crlf } else { LineEnding::Unchanged };
+        Ok(Self { line_ending, ..self })
+    }
+
+    /// `self` must be a result of [`Self::classify_content`].
+    pub(super) fn convert_content(self, input: &ConversionInput<'_>, output: VisitChunk<'_>) -> Result<()> {
+        let read_lines = |output: VisitChunk<'_>| match self.line_ending {
+            LineEnding::Unchanged => self.expand_ids(input, output),
+            _ => convert_to_crlf(&|output| self.expand_ids(input, output), output),
+        };
+        let Some(placeholders) = input.placeholders.filter(|_| self.expands_formats) else {
+            return read_lines(output);
+        };
+        let input = &ConversionInput { read_content: &read_lines, ..*input };
+        expand_keywords(
+            input,
+            b"$Format:",
+            |_, _| true,
+            output,
+            |format, output| placeholders.expand_format(format).map(|mut parts| parts.try_for_each(output)),
+        )
+    }
+
+    fn expand_ids(self, input: &ConversionInput<'_>, output: VisitChunk<'_>) -> Result<()> {
+        if !self.expands_id {
+            return (input.read_content)(output);
         }
-        if let Some(placeholders) = placeholders.filter(|_| self.expands_formats) {
-            content = expand_keywords(&content, b"$Format:", charge_length, |format| {
-                placeholders.expand_format(format)
-            })?;
-        }
-        Ok(content)
+        let expansion = format!("$Id: {} $", input.oid);
+        expand_keywords(input, b"$Id", is_git_id, output, |_, output| Some(output(expansion.as_bytes())))
     }
 }
 
-/// Replaces each `prefix` with its argument and closing `$` by the parts that `expand_argument` returns, if any.
-fn expand_keywords<'a, Parts: IntoIterator<Item = &'a [u8]>>(
-    mut content: &'a [u8],
+/// Passes the argument between each `prefix` and the next `$` to `expand_argument`, which writes the replacement of the
+/// keyword, if it has one. `is_valid_start` gets the start of an argument, and the length that it has accepted before.
+fn expand_keywords(
+    input: &ConversionInput<'_>,
     prefix: &[u8],
-    charge_length: ChargeLength<'_>,
-    expand_argument: impl Fn(&'a [u8]) -> Option<Parts>,
-) -> Result<Vec<u8>> {
-    let mut output = Vec::new();
-    while let Some(start) = memmem::find(content, prefix)
-        && let Some(length) = memchr(b'$', &content[start + prefix.len()..])
-    {
-        let end = start + prefix.len() + length;
-        let Some(parts) = expand_argument(&content[end - length..end]) else {
-            output.extend_from_slice(&content[..end]);
-            content = &content[end..];
-            continue;
-        };
-        output.extend_from_slice(&content[..start]);
-        content = &content[end + 1..];
-        for part in parts {
-            charge_length(output.len() + part.len() + content.len())?;
-            output.extend_from_slice(part);
+    is_valid_start: impl Fn(&[u8], usize) -> bool,
+    output: VisitChunk<'_>,
+    expand_argument: impl Fn(&[u8], VisitChunk<'_>) -> Option<Result<()>>,
+) -> Result<()> {
+    // The bytes from the last `$`, as long as they can be the start of a keyword.
+    let mut keyword = Vec::new();
+    (input.read_content)(&mut |mut chunk| {
+        while !chunk.is_empty() {
+            let (text, remainder) = chunk.split_at(memchr(b'$', chunk).unwrap_or(chunk.len()));
+            if keyword.is_empty() {
+                output(text)?;
+            } else {
+                let checked_length = keyword.len().saturating_sub(prefix.len());
+                (input.charge_length)(keyword.len() + text.len())?;
+                keyword.extend_from_slice(text);
+                let is_valid = prefix.starts_with(&keyword)
+                    || keyword
+                        .strip_prefix(prefix)
+                        .is_some_and(|start| is_valid_start(start, checked_length));
+                if !is_valid {
+                    output(&keyword)?;
+                    keyword.clear();
+                }
+                check_limit("max_keyword_length", MAX_BUFFERED_OBJECT_SIZE, keyword.len() as u64)?;
+            }
+            let [_, remainder @ ..] = remainder else { break };
+            let result = keyword.strip_prefix(prefix).and_then(|argument| expand_argument(argument, output));
+            let is_expanded = result.is_some();
+            result.unwrap_or_else(|| output(&keyword))?;
+            keyword.clear();
+            keyword.extend((!is_expanded).then_some(b'$'));
+            chunk = remainder;
         }
-    }
-    output.extend_from_slice(content);
-    Ok(output)
+        Ok(())
+    })?;
+    output(&keyword)
 }
 
 /// Git keeps the `$Id: ... $` of another version control system, which has spaces inside.
-fn is_git_id(argument: &[u8]) -> bool {
-    let inner = argument.get(2..argument.len().saturating_sub(1)).unwrap_or_default();
-    argument.is_empty() || argument[0] == b':' && !argument.contains(&b'\n') && !inner.contains(&b' ')
+fn is_git_id(argument: &[u8], checked_length: usize) -> bool {
+    let inner_start = checked_length.saturating_sub(1).max(2);
+    let inner = argument.get(inner_start..argument.len().saturating_sub(1)).unwrap_or_default();
+    argument.is_empty()
+        || argument[0] == b':' && !argument[checked_length..].contains(&b'\n') && !inner.contains(&b' ')
 }
 
-/// Git's test for `text=auto`: no CR or NUL, and at most one control character per 128 others. A final Ctrl-Z is ignored.
-fn is_lf_text(content: &[u8]) -> bool {
-    let (mut control_count, mut printable_count) = (0usize, 0usize);
-    for byte in content.strip_suffix(b"\x1a").unwrap_or(content) {
-        match byte {
-            b'\r' | 0 => return false,
-            b'\n' => {}
-            b'\x08' | b'\t' | b'\x0c' | b'\x1b' => printable_count += 1,
-            _ if byte.is_ascii_control() => control_count += 1,
-            _ => printable_count += 1,
-        }
-    }
-    control_count <= printable_count / 128
+#[derive(Default)]
+struct TextStatistics {
+    has_cr_or_nul: bool,
+    control_count: u64,
+    printable_count: u64,
+    last_byte: u8,
 }
 
-fn convert_to_crlf(content: &[u8]) -> Vec<u8> {
-    let mut output = Vec::with_capacity(content.len());
-    for line in content.split_inclusive(|byte| *byte == b'\n') {
-        output.extend_from_slice(line);
-        if line.ends_with(b"\n") && !line.ends_with(b"\r\n") {
-            output.insert(output.len() - 1, b'\r');
+impl TextStatistics {
+    fn count_bytes(&mut self, chunk: &[u8]) {
+        self.has_cr_or_nul = self.has_cr_or_nul || memchr2(b'\r', 0, chunk).is_some();
+        if self.has_cr_or_nul {
+            return;
         }
+        for byte in chunk {
+            match byte {
+                b'\n' => {}
+                b'\x08' | b'\t' | b'\x0c' | b'\x1b' => self.printable_count += 1,
+                _ if byte.is_ascii_control() => self.control_count += 1,
+                _ => self.printable_count += 1,
+            }
+        }
+        self.last_byte = chunk.last().copied().unwrap_or(self.last_byte);
     }
-    output
+
+    /// Git's test for `text=auto`: no CR or NUL, and at most one control character per 128 others. A final Ctrl-Z is ignored.
+    fn is_lf_text(&self) -> bool {
+        !self.has_cr_or_nul
+            && self.control_count - u64::from(self.last_byte == b'\x1a') <= self.printable_count / 128
+    }
+}
+
+fn convert_to_crlf(read_content: ReadContent<'_>, output: VisitChunk<'_>) -> Result<()> {
+    let mut follows_cr = false;
+    read_content(&mut |chunk| {
+        for line in chunk.split_inclusive(|byte| *byte == b'\n') {
+            match line {
+                [b'\n'] if follows_cr => output(line)?,
+                [text @ .., b'\n'] if !text.ends_with(b"\r") => {
+                    output(text).and_then(|()| output(b"\r\n"))?
+                }
+                _ => output(line)?,
+            }
+            follows_cr = line.ends_with(b"\r");
+        }
+        Ok(())
+    })
 }

@@ -12,10 +12,10 @@ use refquorum_types::ObjectId;
 use self::attributes::{ATTRIBUTES_FILE_NAME, AttributeStack};
 use self::conversion::Conversion;
 use crate::diff::{FileVersion, TraversalCost, TreeComparison};
-use crate::error::quote_bytes;
+use crate::error::{check_limit, quote_bytes};
 use crate::ingest::check_entry_name;
-use crate::object::TreeIterator;
-use crate::{Error, ObjectKind, ObjectReader, Result};
+use crate::object::{FileMode, TreeIterator};
+use crate::{Error, MAX_BUFFERED_OBJECT_SIZE, ObjectKind, ObjectReader, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ArchiveFormat {
@@ -51,7 +51,14 @@ impl Archive {
         };
         let archive =
             Self { commit: (kind == ObjectKind::Commit).then_some(oid), tree, path: names.join(&b'/') };
-        archive.visit_entries(reader, &mut |_| Ok(())).map(|()| Some(archive))
+        let check_link = &mut |entry: ArchiveEntry<'_>| match entry.version.mode {
+            FileMode::SYMLINK => {
+                let size = reader.get_entry(&entry.version.oid)?.header.size;
+                check_limit("max_link_size", MAX_BUFFERED_OBJECT_SIZE, size)
+            }
+            _ => Ok(()),
+        };
+        archive.visit_entries(reader, check_link).map(|()| Some(archive))
     }
 
     /// After a failure, `output` has neither the end marker of tar nor the trailer of gzip.

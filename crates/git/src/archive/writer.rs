@@ -10,7 +10,7 @@ use flate2::write::GzEncoder;
 use refquorum_types::ObjectId;
 use tar::{Builder, EntryType, Header};
 
-use super::conversion::Conversion;
+use super::conversion::{Conversion, ConversionInput};
 use super::placeholders::Placeholders;
 use super::{Archive, ArchiveEntry, ArchiveFormat};
 use crate::memory::PeakSize;
@@ -38,9 +38,16 @@ pub(super) fn write_archive(
     output: &mut dyn Write,
 ) -> Result<()> {
     let is_aborted = &Cell::new(false);
+    let describe_commit = |oid| {
+        reader.load_commit(oid, |commit| {
+            (commit.get_commit_time().unsigned_abs(), Some(Placeholders::from_commit(oid, &commit)))
+        })
+    };
+    let (unix_seconds, placeholders) = archive.commit.as_ref().map_or(Ok((0, None)), describe_commit)?;
+    let (placeholders, peak_size) = (placeholders.as_ref(), &PeakSize::default());
     let write_tar = |output: &mut dyn Write| {
-        let (builder, peak_size) = (Builder::new(output), PeakSize::default());
-        let mut writer = TarWriter { reader, builder, unix_seconds: 0, placeholders: None, peak_size };
+        let mut writer =
+            TarWriter { reader, builder: Builder::new(output), unix_seconds, placeholders, peak_size };
         writer.write_entries(archive).inspect_err(|_| is_aborted.set(true))
     };
     let mut output = AbortableWriter { output, is_aborted };
@@ -73,8 +80,8 @@ struct TarWriter<'a, W: Write> {
     reader: ObjectReader<'a>,
     builder: Builder<W>,
     unix_seconds: u64,
-    placeholders: Option<Placeholders>,
-    peak_size: PeakSize,
+    placeholders: Option<&'a Placeholders>,
+    peak_size: &'a PeakSize,
 }
 
 impl<W: Write> TarWriter<'_, W> {
@@ -86,9 +93,6 @@ impl<W: Write> TarWriter<'_, W> {
 
     /// Writes the comment that `git get-tar-commit-id` reads.
     fn write_commit(&mut self, oid: &ObjectId) -> Result<()> {
-        (self.unix_seconds, self.placeholders) = self.reader.load_commit(oid, |commit| {
-            (commit.get_commit_time().unsigned_abs(), Some(Placeholders::from_commit(oid, &commit)))
-        })?;
         let record = encode_pax_record("comment", oid.to_string().as_bytes());
         self.write_pax_header(EntryType::XGlobalHeader, "pax_global_header", &record)
     }
@@ -114,24 +118,28 @@ impl<W: Write> TarWriter<'_, W> {
 
     fn write_file(&mut self, entry: &ArchiveEntry<'_>, mode: u32) -> Result<()> {
         let stored = self.reader.get_entry(&entry.version.oid)?;
-        let mut size = stored.header.size;
-        if entry.conversion == Conversion::default() || size > MAX_CONVERTED_FILE_SIZE {
-            self.write_header(self.build_header(EntryType::Regular, mode, size)?, entry.path, None)?;
-            self.reader.stream_entry(&stored, self.builder.get_mut())?;
-        } else {
-            let charge_length = |length| self.reader.charge_bytes(self.peak_size.record_size(3 * length));
-            charge_length(size as usize)?;
-            let content = self.reader.resolve_entry(&stored)?.object.data.into();
-            let content = entry.conversion.convert_content(
-                &stored.oid,
-                content,
-                self.placeholders.as_ref(),
-                &charge_length,
-            )?;
-            size = content.len() as u64;
-            self.write_header(self.build_header(EntryType::Regular, mode, size)?, entry.path, None)?;
-            self.builder.get_mut().write_all(&content)?;
+        let (reader, mut size) = (self.reader, stored.header.size);
+        let (data, peak_size) = (reader.load_unstreamed_data(&stored)?, self.peak_size);
+        let input = &ConversionInput {
+            oid: &stored.oid,
+            read_content: &|visit_chunk| reader.visit_chunks(&stored, data.as_deref(), visit_chunk),
+            placeholders: self.placeholders,
+            // Both kinds of keyword have a buffer, which grows by doubling.
+            charge_length: &|length| reader.charge_bytes(peak_size.record_size(4 * length)),
+        };
+        let conversion = match size > MAX_CONVERTED_FILE_SIZE {
+            true => Conversion::default(),
+            false => entry.conversion.classify_content(input)?,
+        };
+        if conversion != Conversion::default() {
+            size = 0;
+            conversion.convert_content(input, &mut |chunk| {
+                size += chunk.len() as u64;
+                Ok(())
+            })?;
         }
+        self.write_header(self.build_header(EntryType::Regular, mode, size)?, entry.path, None)?;
+        conversion.convert_content(input, &mut |chunk| Ok(self.builder.get_mut().write_all(chunk)?))?;
         let padding = &[0; BLOCK_SIZE as usize][..(size.next_multiple_of(BLOCK_SIZE) - size) as usize];
         Ok(self.builder.get_mut().write_all(padding)?)
     }
