@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -25,6 +25,8 @@ const SMALL_READS_DIVISOR: u64 = 8;
 /// For reads, and again for other tasks. The waiting tasks are small, so each kind holds at most an eighth of the budget.
 const MAX_WAITING_COUNT: usize = 32;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
+/// A waiting task checks at this interval whether it has been cancelled.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A reservation grows by this and a sixteenth more than it needs, so that few charges take the lock.
 const MIN_GROWTH_SIZE: u64 = 8 << 10;
 const HEADROOM_DIVISOR: u64 = 3072;
@@ -139,8 +141,13 @@ impl MemoryBudget {
 
     /// Waits in order of arrival until `size` fits, and the other large tasks have room to double. Only a read waits
     /// for that room of the other reads.
-    fn wait_for_admission(&self, state: &mut MutexGuard<'_, BudgetState>, size: u64, is_read: bool) -> bool {
-        let (ticket, limit) = (state.next_ticket, self.get_large_limit());
+    fn wait_for_admission(
+        &self,
+        state: &mut MutexGuard<'_, BudgetState>,
+        size: u64,
+        task: &Reservation,
+    ) -> bool {
+        let (ticket, limit, is_read) = (state.next_ticket, self.get_large_limit(), task.is_read);
         let is_blocked = |state: &mut BudgetState| {
             state.select_queue(is_read)[0] != ticket
                 || state.large_size - if is_read { 0 } else { state.read_size } > limit / 2
@@ -151,7 +158,11 @@ impl MemoryBudget {
         }
         state.next_ticket += 1;
         state.select_queue(is_read).push_back(ticket);
-        self.state_change.wait_while_for(state, is_blocked, self.admission_timeout);
+        let deadline = Instant::now() + self.admission_timeout;
+        while is_blocked(state) && Instant::now() < deadline && task.cancellation.check_cancellation().is_ok()
+        {
+            self.state_change.wait_for(state, POLL_INTERVAL);
+        }
         let is_admitted = !is_blocked(state);
         state.select_queue(is_read).retain(|other| *other != ticket);
         self.state_change.notify_all();
@@ -303,7 +314,7 @@ impl Reservation {
             matches!(self.policy, ShortagePolicy::WaitOrFail | ShortagePolicy::WaitOrExceed)
                 && !own_state.skips_admission_queue
                 && (old_size..new_size).contains(&max_small_size);
-        let is_admitted = !needs_admission || budget.wait_for_admission(&mut state, new_size, self.is_read);
+        let is_admitted = !needs_admission || budget.wait_for_admission(&mut state, new_size, self);
         let other_small_read_size =
             state.small_read_size - if self.is_read && !own_state.is_large { old_size } else { 0 };
         let is_large =
@@ -319,7 +330,7 @@ impl Reservation {
         let is_large_read = self.is_read && is_large;
         let has_room = other_size + new_size <= limit && !(is_large_read && other_read_size > capacity / 2);
         if !(may_exceed || own_state.has_overcommit_permit || is_admitted && has_room) {
-            return Err(Error::MemoryShortage { capacity });
+            return self.cancellation.check_cancellation().and(Err(Error::MemoryShortage { capacity }));
         }
         state.read_size = other_read_size + if is_large_read { new_size } else { 0 };
         state.small_read_size = other_small_read_size + if self.is_read && !is_large { new_size } else { 0 };
@@ -405,6 +416,25 @@ mod tests {
         let small_writes: Vec<_> = (0..100).map(|_| reserve_bytes(&budget, Fail, MIB).unwrap()).collect();
         drop((small_responses, further_responses, large_write, small_writes));
         assert_eq!(budget.state.lock().small_read_size, 0);
+    }
+
+    #[test]
+    fn ends_the_wait_of_a_cancelled_task() {
+        let budget = MemoryBudget::new(1 << 30);
+        let _running_task = reserve_bytes(&budget, WaitOrFail, 400 * MIB).unwrap();
+        let mut reservation = budget.create_reservation(WaitOrFail);
+        let guard = reservation.create_cancellation_guard();
+        let thread = std::thread::spawn(move || reservation.charge_bytes(10 * MIB));
+        while budget.state.lock().waiting_tickets.is_empty() {
+            std::thread::yield_now();
+        }
+        let start_time = Instant::now();
+        drop(guard);
+        let result = thread.join().unwrap();
+        assert!(
+            start_time.elapsed() < ADMISSION_TIMEOUT / 2 && matches!(result, Err(Error::Io(_))),
+            "{result:?}"
+        );
     }
 
     #[test]

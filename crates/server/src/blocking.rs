@@ -1,12 +1,15 @@
 //! Runs the expensive parts of requests on the low-priority threads, with bounded concurrency.
 
 use std::io::{self, Write};
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use http_body_util::BodyExt;
+use hyper::body::Body as _;
 use refquorum_cluster::Cluster;
-use refquorum_git::{MemoryBudget, Reservation, ShortagePolicy};
+use refquorum_git::{CancellationGuard, MemoryBudget, Reservation, ShortagePolicy};
 use refquorum_transport::Body;
 use refquorum_transport::body::{BodyWriter, box_body, create_chunked_channel_body, create_full_body};
 use refquorum_types::RepositoryId;
@@ -26,6 +29,8 @@ const STREAM_BUFFER_SIZE: usize = 512 << 10;
 const STREAM_CHUNK_SIZE: usize = 256 << 10;
 /// Input up to this size is parsed on the calling thread.
 const MAX_INLINE_INPUT_SIZE: usize = 32 << 10;
+/// Bounds the work of a query that its cost limits underestimate. The load balancers wait longer.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) struct BlockingTasks {
     cluster: Arc<Cluster>,
@@ -69,34 +74,35 @@ impl BlockingTasks {
         self.cluster.context.run_blocking(move || (task(), permits).0).await
     }
 
-    /// Like [`Self::run_task`], for a task that no write depends on.
+    /// Like [`Self::run_task`], for a task that no write depends on. Dropping the future cancels the task.
     pub async fn run_read_task<T: Send + 'static>(
         &self,
         repository: &RepositoryId,
         task: impl FnOnce(&Reservation) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let reservation = self.admit_read(&self.read_quotas.get_quotas(repository)).await?;
+        let (reservation, _guard) = self.admit_read(&self.read_quotas.get_quotas(repository)).await?;
         self.cluster.context.run_blocking(move || task(&reservation)).await
     }
 
     /// Like [`Self::run_read_task`], for a read of the JSON API. It has its own queues, so that long traversals delay
-    /// no fetch. Dropping the future cancels the task.
+    /// no fetch. The task fails after [`QUERY_TIMEOUT`].
     pub async fn run_query_task<T: Send + 'static>(
         &self,
         repository: &RepositoryId,
         task: impl FnOnce(&Reservation) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let mut reservation = self.admit_read(&self.query_quotas.get_quotas(repository)).await?;
-        let _guard = reservation.create_cancellation_guard();
-        self.cluster.context.run_blocking(move || task(&reservation)).await
+        let (reservation, guard) = self.admit_read(&self.query_quotas.get_quotas(repository)).await?;
+        wait_for_query(self.cluster.context.run_blocking(move || task(&reservation)), guard).await
     }
 
     /// The permits bound the small tasks. The memory budget bounds a task that has become large, until its end.
-    async fn admit_read(&self, quotas: &ReadQuotas) -> Result<Reservation> {
-        let reservation =
+    /// The guard must live as long as the result of the task is needed.
+    async fn admit_read(&self, quotas: &ReadQuotas) -> Result<(Reservation, CancellationGuard)> {
+        let mut reservation =
             self.cluster.context.memory_budget.create_read_reservation(ShortagePolicy::WaitOrFail);
         reservation.hold_while_small(quotas.acquire_task_permits().await?);
-        Ok(reservation)
+        let guard = reservation.create_cancellation_guard();
+        Ok((reservation, guard))
     }
 
     /// Runs `task`, whose cost is proportional to `input_size`, on the calling thread if that is small.
@@ -109,7 +115,8 @@ impl BlockingTasks {
     }
 
     /// Returns a body with the output of `task`. If `task` fails before it has flushed or filled the buffer,
-    /// its error is returned. A later failure truncates the response.
+    /// its error is returned. A later failure truncates the response. Dropping the future or the body cancels `task`,
+    /// even while that writes nothing.
     pub async fn stream_output(
         &self,
         repository: &RepositoryId,
@@ -127,35 +134,7 @@ impl BlockingTasks {
         task: impl FnOnce(&Reservation, &mut dyn Write) -> Result<()> + Send + 'static,
     ) -> Result<BoxFuture<'static, Result<Body>>> {
         let quotas = self.read_quotas.get_quotas(repository);
-        let reservation = self.admit_read(&quotas).await?;
-        Ok(self.spawn_output_task(quotas, reservation, request_id, task))
-    }
-
-    /// Like [`Self::stream_output`]. Dropping the future or the body cancels `task`, even while that writes nothing.
-    pub async fn stream_cancellable_output(
-        &self,
-        repository: &RepositoryId,
-        request_id: &str,
-        task: impl FnOnce(&Reservation, &mut dyn Write) -> Result<()> + Send + 'static,
-    ) -> Result<Body> {
-        let quotas = self.read_quotas.get_quotas(repository);
-        let mut reservation = self.admit_read(&quotas).await?;
-        let guard = reservation.create_cancellation_guard();
-        let body = self.spawn_output_task(quotas, reservation, request_id, task).await?;
-        // Unlike `map_frame`, `map_err` keeps the length of the body.
-        Ok(box_body(body.map_err(move |error| {
-            let _guard = &guard;
-            error
-        })))
-    }
-
-    fn spawn_output_task(
-        &self,
-        quotas: ReadQuotas,
-        reservation: Reservation,
-        request_id: &str,
-        task: impl FnOnce(&Reservation, &mut dyn Write) -> Result<()> + Send + 'static,
-    ) -> BoxFuture<'static, Result<Body>> {
+        let (reservation, guard) = self.admit_read(&quotas).await?;
         let (sender, receiver) = oneshot::channel();
         let (request_id, budget) = (request_id.to_owned(), self.cluster.context.memory_budget.clone());
         drop(self.cluster.context.run_blocking(move || {
@@ -171,8 +150,26 @@ impl BlockingTasks {
             let result = result.and_then(|()| task(&reservation, &mut output));
             output.finish_output(result, &budget, &request_id);
         }));
-        Box::pin(async { receiver.await.expect("the task sends a body or an error") })
+        Ok(Box::pin(async {
+            let body: Body = receiver.await.expect("the task sends a body or an error")?;
+            if body.size_hint().exact().is_some() {
+                return Ok(body);
+            }
+            Ok(box_body(body.map_err(move |error| {
+                let _guard = &guard;
+                error
+            })))
+        }))
     }
+}
+
+async fn wait_for_query<T>(task: impl Future<Output = Result<T>>, guard: CancellationGuard) -> Result<T> {
+    let mut task = pin!(task);
+    if let Ok(result) = tokio::time::timeout(QUERY_TIMEOUT, &mut task).await {
+        return result;
+    }
+    guard.expire_task("max_read_seconds", QUERY_TIMEOUT);
+    task.await
 }
 
 /// Buffers a small response. A large or slow one exchanges its task permits for stream permits, so that
@@ -237,5 +234,25 @@ impl Write for ResponseOutput<'_> {
 
     fn flush(&mut self) -> io::Result<()> {
         self.start_stream()?.flush()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn fails_a_query_after_its_timeout() {
+        let mut reservation = MemoryBudget::new(1 << 30).create_read_reservation(ShortagePolicy::Fail);
+        let guard = reservation.create_cancellation_guard();
+        let task = async {
+            for _ in 0..2 * QUERY_TIMEOUT.as_secs() {
+                reservation.charge_bytes(0)?;
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            Ok(())
+        };
+        let message = wait_for_query(task, guard).await.unwrap_err().to_string();
+        assert!(message.contains("exceeds the limit max_read_seconds=120"), "{message}");
     }
 }

@@ -13,6 +13,12 @@ use crate::{ObjectKind, ObjectReader, Result};
 const CONTEXT_LENGTH: u32 = 3;
 const MAX_HEADING_LENGTH: usize = 80;
 const MAX_COMPARED_FILE_SIZE: u64 = 1 << 20;
+/// The search for the common lines cannot be interrupted. Its worst case for this many lines takes under a second.
+const MAX_SEARCHED_LINE_COUNT: usize = 1 << 17;
+/// The search passes each line about once per edit, up to the cutoff of its heuristic.
+const MAX_PASS_COUNT: usize = 512;
+/// This many visits of a line take about as long as reading and comparing one byte.
+const LINE_VISITS_PER_BYTE: usize = 8;
 /// The memory of the tables of a comparison.
 const BYTES_PER_LINE: usize = 96;
 
@@ -35,7 +41,7 @@ impl<'a> PatchBuilder<'a> {
         Self { reader, compared_size: 0, peak_size: PeakSize::default() }
     }
 
-    /// Returns the total size of the files that it has read.
+    /// Returns the total size of the files that it has read, plus the equivalent of its searches.
     pub fn get_compared_size(&self) -> usize {
         self.compared_size
     }
@@ -62,18 +68,36 @@ impl<'a> PatchBuilder<'a> {
                 return Ok(Err(PatchOmission::Binary));
             }
         }
+        let searched_count = count_searched_lines(&contents[0], &contents[1]);
+        if searched_count > MAX_SEARCHED_LINE_COUNT {
+            return Ok(Err(PatchOmission::TooLarge));
+        }
         let estimate_memory = |content: &Bytes| {
             3 * content.len() + BYTES_PER_LINE * memchr::memchr_iter(b'\n', content).count()
         };
         self.reader.charge_bytes(self.peak_size.record_size(contents.iter().map(estimate_memory).sum()))?;
-        Ok(Ok(format_hunks(&contents[0], &contents[1])))
+        let input = InternedInput::new(&contents[0][..], &contents[1][..]);
+        let mut diff = Diff::compute(Algorithm::Myers, &input);
+        diff.postprocess_lines(&input);
+        let edit_count = (diff.count_additions() + diff.count_removals()) as usize;
+        self.compared_size += searched_count * edit_count.min(MAX_PASS_COUNT) / LINE_VISITS_PER_BYTE;
+        Ok(Ok(format_hunks(&input, &diff)))
     }
 }
 
-fn format_hunks(old: &[u8], new: &[u8]) -> Vec<u8> {
-    let input = InternedInput::new(old, new);
-    let mut diff = Diff::compute(Algorithm::Myers, &input);
-    diff.postprocess_lines(&input);
+/// Counts the lines of both texts between their common first and last lines, or none if either has no line there.
+fn count_searched_lines(old: &[u8], new: &[u8]) -> usize {
+    let [old_lines, new_lines] = [old, new].map(|text| text.split_inclusive(|byte| *byte == b'\n'));
+    let is_equal = |(old_line, new_line): &(&[u8], &[u8])| old_line == new_line;
+    let common_count = old_lines.clone().zip(new_lines.clone()).take_while(is_equal).count()
+        + old_lines.clone().rev().zip(new_lines.clone().rev()).take_while(is_equal).count();
+    match [old_lines, new_lines].map(|lines| lines.count().saturating_sub(common_count)) {
+        [0, _] | [_, 0] => 0,
+        [old_count, new_count] => old_count + new_count,
+    }
+}
+
+fn format_hunks(input: &InternedInput<&[u8]>, diff: &Diff) -> Vec<u8> {
     let append_lines = |patch: &mut Vec<u8>, marker: u8, tokens: &[Token], start: u32, end: u32| {
         for line in tokens[start as usize..end as usize].iter().map(|token| input.interner[*token]) {
             patch.push(marker);

@@ -1,5 +1,6 @@
 //! Tests of the public API, many of them against the `git` binary.
 
+mod archives;
 mod cancellation;
 mod clonability;
 mod commit_graph;
@@ -10,6 +11,7 @@ mod ingest;
 mod inventory;
 mod memory_budget;
 mod merge;
+mod patches;
 mod peer;
 mod push;
 mod reader;

@@ -69,17 +69,14 @@ pub(crate) async fn read_archive(call: &Call<'_>, repository: &Repository) -> Re
     .await?;
     let completion = Arc::new(OnceLock::new());
     let (id, repository, task_completion) = (repository.get_id(), repository.clone(), completion.clone());
-    let body = call.server.blocking_tasks.stream_cancellable_output(
-        id,
-        call.request_id.as_str(),
-        move |reservation, output| {
+    let body =
+        call.server.blocking_tasks.stream_output(id, call.request_id.as_str(), move |reservation, output| {
             let _pins = pins;
             let reader = repository.get_reader().with_empty_tree().with_reservation(reservation);
             archive.write_archive(reader, format, output)?;
             task_completion.get_or_init(|| ());
             Ok(())
-        },
-    );
+        });
     let body = require_completion(body.await?, completion);
     let mut response = build_response(StatusCode::OK, HeaderValue::from_static(content_type), body);
     let disposition = format!("attachment; filename=\"{root}.{extension}\"");

@@ -163,10 +163,8 @@ async fn stream_range(
     range: Range<u64>,
 ) -> Result<Response> {
     let (id, repository, length) = (repository.get_id(), repository.clone(), range.end - range.start);
-    let body = call.server.blocking_tasks.stream_cancellable_output(
-        id,
-        call.request_id.as_str(),
-        move |reservation, output| {
+    let body =
+        call.server.blocking_tasks.stream_output(id, call.request_id.as_str(), move |reservation, output| {
             let (_pins, mut output) = (pins, RangeWriter { output, range });
             match repository.get_reader().with_reservation(reservation).stream_object(&oid, &mut output) {
                 Err(GitError::Io(error))
@@ -176,8 +174,7 @@ async fn stream_range(
                 }
                 result => Ok(result?),
             }
-        },
-    );
+        });
     let mut response = build_response(StatusCode::OK, BLOB_TYPE, body.await?);
     response.headers_mut().typed_insert(ContentLength(length));
     Ok(response)

@@ -1,0 +1,37 @@
+//! The limits on the work of a patch.
+
+use refquorum_git::ObjectKind;
+use refquorum_git::diff::{FileVersion, PatchBuilder, PatchOmission, PathChange};
+use refquorum_git::object::FileMode;
+
+use crate::support::*;
+
+/// Returns the result and its cost.
+fn build_patch(contents: [&str; 2]) -> (Result<Vec<u8>, PatchOmission>, usize) {
+    let repository = Repository::new(SHA1);
+    let [old, new] = contents.map(|content| {
+        let oid = repository.source.insert_object(ObjectKind::Blob, content.as_bytes()).unwrap();
+        Some(FileVersion { mode: FileMode::FILE, oid })
+    });
+    let mut builder = PatchBuilder::new(repository.get_reader());
+    (
+        builder.build_patch(&PathChange { path: b"file".into(), old, new }).unwrap(),
+        builder.get_compared_size(),
+    )
+}
+
+#[test]
+fn omits_a_patch_only_if_it_must_search_many_lines() {
+    let old = "\n".repeat(100_000);
+    assert_eq!(build_patch([&old, &"\n\nx\n".repeat(25_000)]).0.map(drop), Err(PatchOmission::TooLarge));
+    for new in [format!("{old}x\n"), format!("{old}{}", "x\n".repeat(200_000)), String::new()] {
+        assert!(build_patch([&old, &new]).0.is_ok(), "length={}", new.len());
+    }
+}
+
+#[test]
+fn charges_the_search_of_a_patch_to_its_page() {
+    let (old, new) = ("\n".repeat(10_000), "\n\nx\n".repeat(2500));
+    let (patch, cost) = build_patch([&old, &new]);
+    assert!(patch.is_ok() && cost > 20 * (old.len() + new.len()), "cost={cost}");
+}
