@@ -478,6 +478,28 @@ fn haproxy_ends_the_long_polls_of_closed_connections() {
     });
 }
 
+#[test]
+#[ignore = "needs haproxy; .ci/run runs it"]
+fn haproxy_ends_the_review_read_of_a_closed_connection() {
+    let cluster = TestCluster::start_private(&[]);
+    let remote = cluster.create_remote();
+    let tree = crate::review_reads::push_slow_tree(&remote);
+    let balancer =
+        start_balancer(&cluster, &remote, HAPROXY_TEMPLATE, create_haproxy_command, |address| address);
+    let agent = create_agent(Some(&balancer.key_file)).unwrap();
+    let url = format!("https://{}/api/v1/repos/{}/archive?revision={tree}", balancer.address, remote.name);
+    let has_reservation = |node_name| {
+        let url = cluster.get_node(node_name).url.replace("http:", "https:") + "/metrics";
+        let text = agent.get(&url).call().unwrap().body_mut().read_to_string().unwrap();
+        !text.contains("refquorum_http_reserved_bytes{budget=\"request_memory\"} 0\n")
+    };
+    let request = agent.get(&url).header("Authorization", format!("Bearer {}", remote.token));
+    request.config().timeout_global(Some(Duration::from_secs(1))).build().call().unwrap_err();
+    let start_time = std::time::Instant::now();
+    wait_until("the traversal has ended", || !NODES.into_iter().any(has_reservation));
+    assert!(start_time.elapsed() < Duration::from_secs(5), "elapsed={:?}", start_time.elapsed());
+}
+
 fn check_slow_reader(template: &str, create_balancer_command: impl Fn(&Path) -> Command) {
     const FILE_SIZE: usize = 24 << 20;
     let cluster = TestCluster::start_private(&["--set=limits.slow_client_timeout=6s"]);

@@ -5,6 +5,7 @@ mod differential;
 mod requests;
 mod resources;
 
+pub use resources::push_slow_tree;
 use serde_json::Value;
 
 use crate::harness::*;

@@ -4,11 +4,28 @@ use std::io::Write;
 
 use refquorum_git::object::{FileMode, TreeEntry, encode_tree};
 use refquorum_git::{ObjectKind, PackWriter};
+use refquorum_types::ObjectId;
 
 use super::{get_text, list_all_pages};
 use crate::disks::read_counter;
 use crate::harness::pack::{FORMAT, add_object, add_tree, push_tree};
 use crate::harness::*;
+
+/// Pushes a tree whose archive takes many seconds to reach `max_traversal_cost`.
+pub fn push_slow_tree(remote: &Remote) -> ObjectId {
+    let mut pack = PackWriter::new(FORMAT);
+    let blob = add_object(&mut pack, ObjectKind::Blob, b"a");
+    let leaf = add_tree(&mut pack, FileMode::FILE, [blob; 16]);
+    let files = (0..8).fold(leaf, |tree, _| add_tree(&mut pack, FileMode::TREE, [tree; 16]));
+    let attributes = add_object(&mut pack, ObjectKind::Blob, &b"*?x* eol\n".repeat(1000));
+    let mut entries = [
+        TreeEntry { mode: FileMode::FILE, name: b".gitattributes", oid: attributes },
+        TreeEntry { mode: FileMode::TREE, name: b"files", oid: files },
+    ];
+    let tree = add_object(&mut pack, ObjectKind::Tree, &encode_tree(&mut entries));
+    assert_contains(&push_tree(remote, pack, tree, None).1, "ok refs/heads/main");
+    tree
+}
 
 #[test]
 fn a_long_traversal_is_paged_or_rejected_or_ends_with_its_connection() {
