@@ -8,6 +8,7 @@ mod backups;
 mod bench;
 mod cached_names;
 mod clonability;
+mod clone_keepalives;
 mod collection;
 mod command_line;
 mod compatibility;

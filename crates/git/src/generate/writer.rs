@@ -65,12 +65,12 @@ impl<'a> PackOutput<'a> {
     /// Counts one unit of work, and flushes the output every [`KEEPALIVE_INTERVAL`].
     pub(super) fn keep_alive(&mut self) -> Result<()> {
         self.work_count = self.work_count.wrapping_add(1);
-        if self.work_count.is_multiple_of(CLOCK_CHECK_INTERVAL)
-            && self.last_flush.elapsed() >= KEEPALIVE_INTERVAL
-        {
-            self.send_keepalive()?;
-        }
-        Ok(())
+        if self.work_count.is_multiple_of(CLOCK_CHECK_INTERVAL) { self.send_due_keepalive() } else { Ok(()) }
+    }
+
+    /// Like [`Self::keep_alive`], after work that can take long.
+    pub(super) fn send_due_keepalive(&mut self) -> Result<()> {
+        if self.last_flush.elapsed() >= KEEPALIVE_INTERVAL { self.send_keepalive() } else { Ok(()) }
     }
 
     pub(super) fn send_keepalive(&mut self) -> Result<()> {

@@ -95,6 +95,10 @@ impl FetchRequest {
         &self.wants
     }
 
+    pub fn uses_side_band(&self) -> bool {
+        self.uses_side_band
+    }
+
     /// Returns whether this is the version 0 request that asks only for the shallow list.
     pub(super) fn is_shallow_list_request(&self) -> bool {
         !self.has_negotiation

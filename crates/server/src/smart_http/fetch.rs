@@ -4,6 +4,8 @@ use std::collections::HashSet;
 use std::io::Write;
 use std::sync::Arc;
 
+use futures_util::TryFutureExt;
+use futures_util::future::BoxFuture;
 use http::{HeaderValue, StatusCode};
 use refquorum_cluster::{Error as ClusterError, Pin, RefSnapshot, Repository, Selector};
 use refquorum_git::pkt_line::{encode_error, encode_flush};
@@ -17,7 +19,7 @@ use smallvec::SmallVec;
 
 use super::FetchRefs;
 use super::haves::record_received_tip;
-use super::keepalive::wait_with_keepalives;
+use super::keepalive::{insert_keepalives, wait_with_keepalives};
 use crate::call::{Call, RequestId, get_protocol_version};
 use crate::clone_queue::ClonePermit;
 use crate::error::{Error, Result};
@@ -138,6 +140,21 @@ impl FetchTask {
         Ok(response.write_response(&self.repository.get_reader().with_reservation(reservation), output)?)
     }
 
+    async fn start_task(
+        self,
+        server: Arc<Server>,
+        request_id: RequestId,
+    ) -> Result<BoxFuture<'static, Result<Body>>> {
+        if self.request.needs_list_record() {
+            return Ok(Box::pin(Arc::new(self).generate_recorded_body(server, request_id)));
+        }
+        let id = self.repository.get_id().clone();
+        let write_response = move |reservation: &Reservation, output: &mut dyn Write| {
+            self.write_response(None, reservation, output)
+        };
+        server.blocking_tasks.start_output_task(&id, request_id.as_str(), write_response).await
+    }
+
     /// Exchanges the list record of the response before its first byte.
     async fn generate_recorded_body(
         self: Arc<Self>,
@@ -163,10 +180,6 @@ async fn generate_response(
     request: Arc<FetchRequest>,
     snapshot: RefSnapshot,
 ) -> Result<Response> {
-    let clone_permit = match request.is_depth_one_clone() {
-        true => Some(Box::pin(call.server.clone_queues.acquire_permit(repository.get_id())).await?),
-        false => None,
-    };
     let refs = FetchRefs { repository, snapshot: &snapshot };
     record_received_tip(call, &request, &refs);
     let (pin, is_cheap) = (repository.pin_objects(request.list_pin_oids(&refs)).await?, request.is_cheap());
@@ -184,7 +197,7 @@ async fn generate_response(
         request: request.clone(),
         snapshot,
         _pin: pin,
-        clone_permit,
+        clone_permit: None,
     };
     if is_cheap {
         let reservation = call.server.budgets.request_memory.create_reservation(ShortagePolicy::Fail);
@@ -192,21 +205,21 @@ async fn generate_response(
         task.write_response(None, &reservation, &mut output)?;
         return Ok(build_ok_response(RESULT_TYPE, output));
     }
-    let body = if request.needs_list_record() {
-        Box::pin(Arc::new(task).generate_recorded_body(call.server.clone(), call.request_id))
+    let (server, request_id) = (call.server.clone(), call.request_id);
+    let mut body: BoxFuture<'static, _> = if request.is_depth_one_clone() && !lacks_want {
+        Box::pin(async move {
+            let clone_permit = Some(server.clone_queues.acquire_permit(task.repository.get_id()).await?);
+            FetchTask { clone_permit, ..task }.start_task(server, request_id).await?.await
+        })
     } else {
-        let write_response = move |reservation: &Reservation, output: &mut dyn Write| {
-            task.write_response(None, reservation, output)
-        };
-        call.server
-            .blocking_tasks
-            .start_output_task(repository.get_id(), call.request_id.as_str(), write_response)
-            .await?
+        task.start_task(server, request_id).await?
     };
-    // A depth-1 clone walks no history, and starts its response once it is admitted.
-    match lacks_want || request.is_depth_one_clone() {
+    if request.uses_side_band() {
+        body = Box::pin(body.map_ok(insert_keepalives));
+    }
+    match lacks_want {
         // The caller must get the error, however late, because a peer may have the object.
         true => Ok(build_response(StatusCode::OK, RESULT_TYPE, body.await?)),
-        false => wait_with_keepalives(body, request, &call.head.headers, call.request_id).await,
+        false => wait_with_keepalives(body, request, &call.head.headers, request_id).await,
     }
 }

@@ -1,4 +1,4 @@
-//! Keeps the connection of a fetch active while the server walks the history.
+//! Keeps the connection of a fetch active while its task waits or works without any output.
 //!
 //! The protocol has no empty packet before the pack. A client that accepts gzip, as Git does, gets empty deflate
 //! blocks instead. Any other gets the first bytes of the response, which follow from the request, one at a time.
@@ -12,8 +12,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use http::header::CONTENT_ENCODING;
 use http::{HeaderMap, HeaderValue, StatusCode};
 use http_body_util::{BodyExt, StreamBody};
-use hyper::body::Frame;
-use refquorum_git::pkt_line::KEEPALIVE_INTERVAL;
+use hyper::body::{Body as _, Frame};
+use refquorum_git::pkt_line::{Band, KEEPALIVE_INTERVAL, KEEPALIVE_PACKET};
 use refquorum_git::upload_pack::FetchRequest;
 use refquorum_transport::Body;
 use refquorum_transport::body::{box_body, create_full_body};
@@ -75,6 +75,60 @@ pub(super) async fn wait_with_keepalives(
     Ok(response)
 }
 
+/// Holds back the incomplete last packet of each chunk, so that a keepalive can follow whatever has been sent.
+#[derive(Default)]
+struct PacketSplitter {
+    incomplete_packet: Bytes,
+    /// Whether the last complete packet has data of the pack.
+    is_in_pack: bool,
+}
+
+impl PacketSplitter {
+    /// Returns the packets that `chunk` completes, in two parts.
+    fn split_chunk(&mut self, mut chunk: Bytes) -> [Bytes; 2] {
+        let (start, mut offset) = (std::mem::take(&mut self.incomplete_packet), 0);
+        let get_byte = |index: usize| start.get(index).or_else(|| chunk.get(index - start.len())).copied();
+        let add_digit =
+            |length, index| Some(16 * length + char::from(get_byte(index)?).to_digit(16)? as usize);
+        while let Some(length) = (offset..offset + 4).try_fold(0, add_digit)
+            && offset + length <= start.len() + chunk.len()
+        {
+            self.is_in_pack = length > 4 && get_byte(offset + 4) == Some(Band::Data as u8);
+            offset += length.max(4);
+        }
+        if offset == 0 {
+            self.incomplete_packet = [start, chunk].concat().into();
+            return Default::default();
+        }
+        self.incomplete_packet = chunk.split_off(offset - start.len());
+        [start, chunk]
+    }
+}
+
+/// Adds a keepalive to the side-band pack in `body` whenever that is silent for [`KEEPALIVE_INTERVAL`], as during a wait
+/// for a lock or for memory.
+pub(super) fn insert_keepalives(body: Body) -> Body {
+    if body.size_hint().exact().is_some() {
+        return body;
+    }
+    let initial_state = Some((body.into_data_stream(), PacketSplitter::default()));
+    let parts = stream::unfold(initial_state, async |state| {
+        let (mut chunks, mut splitter) = state?;
+        let parts = match timeout(KEEPALIVE_INTERVAL, chunks.next()).await {
+            Ok(Some(Ok(chunk))) => splitter.split_chunk(chunk),
+            Ok(end) => {
+                let last_part = end.unwrap_or(Ok(Bytes::new()));
+                return Some(([Ok(splitter.incomplete_packet), last_part], None));
+            }
+            Err(_) if splitter.is_in_pack => [Bytes::from_static(KEEPALIVE_PACKET), Bytes::new()],
+            Err(_) => Default::default(),
+        };
+        Some((parts.map(Ok), Some((chunks, splitter))))
+    });
+    let parts = parts.flat_map(stream::iter).try_filter(|part| std::future::ready(!part.is_empty()));
+    box_body(StreamBody::new(parts.map_ok(Frame::data)))
+}
+
 fn skip_bytes(body: Body, mut byte_count: usize) -> Body {
     box_body(body.map_frame(move |frame| {
         frame.map_data(|mut data: Bytes| {
@@ -98,6 +152,27 @@ mod tests {
 
     use super::*;
     use crate::error::Error;
+
+    #[tokio::test(start_paused = true)]
+    async fn inserts_keepalives_only_between_the_packets_of_the_pack() {
+        let packets = ["000dpackfile\n", "0009\x01PACK", "0009\x01data", "0000"];
+        let response = Bytes::from(packets.concat());
+        for split_index in 0..=response.len() {
+            let chunks = [response.slice(..split_index), Bytes::new(), response.slice(split_index..)];
+            let frames = stream::iter(chunks).enumerate().then(async |(index, chunk)| {
+                sleep(KEEPALIVE_INTERVAL * 3 / 2 * u32::from(index == 1)).await;
+                Ok(Frame::data(chunk))
+            });
+            let actual = insert_keepalives(box_body(StreamBody::new(frames))).collect().await.unwrap();
+            let mut expected = packets.to_vec();
+            match split_index {
+                22..31 => expected.insert(2, "0005\x01"),
+                31..35 => expected.insert(3, "0005\x01"),
+                _ => {}
+            }
+            assert_eq!(actual.to_bytes(), expected.concat(), "split_index={split_index}");
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn sends_a_byte_in_each_interval_of_a_slow_response() {

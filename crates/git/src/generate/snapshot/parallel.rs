@@ -43,7 +43,7 @@ pub(super) fn run_tasks(
         let spawn_thread =
             |_| std::thread::Builder::new().spawn_scoped(scope, || run_thread(&mut || Ok(()))).ok();
         let threads: Vec<_> = (1..count_threads(reader, oids)).map_while(spawn_thread).collect();
-        run_thread(&mut || output.keep_alive())?;
+        run_thread(&mut || output.send_due_keepalive())?;
         threads.into_iter().try_for_each(|thread| thread.join().expect("loading an object does not panic"))
     })
 }
