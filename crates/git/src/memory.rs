@@ -2,7 +2,8 @@
 //!
 //! A task charges its [`Reservation`] as its tables grow, and releases everything at its end. Large and long-lived
 //! tasks share three quarters of the budget, so small ones always find memory, and never wait. A task waits once,
-//! when it stops being small. Afterwards it grows or fails at once, so no task waits for a waiting one.
+//! when it stops being small. Afterwards it grows or fails at once, so no task waits for a waiting one. Only a depth-1
+//! clone whose response has started waits again, and one of those at a time may exceed the budget.
 //! Large reads stop growing at half of the budget, and other tasks do not wait for them, so they cannot starve writes.
 //! Small reads count as large ones once they hold an eighth of the budget, because their clients may read slowly.
 
@@ -74,8 +75,10 @@ struct BudgetState {
     waiting_tickets: VecDeque<u64>,
     waiting_read_tickets: VecDeque<u64>,
     next_ticket: u64,
-    /// Whether a task holds the permit of [`Reservation::acquire_overcommit_permit`].
-    is_overcommitted: bool,
+    /// The ticket of the task that holds the permit of [`Reservation::acquire_overcommit_permit`].
+    overcommit_ticket: Option<u64>,
+    /// Whether that task is in a step, which it would have to repeat without the permit.
+    is_overcommit_in_step: bool,
 }
 
 impl BudgetState {
@@ -86,6 +89,10 @@ impl BudgetState {
     fn select_queue(&mut self, is_read: bool) -> &mut VecDeque<u64> {
         if is_read { &mut self.waiting_read_tickets } else { &mut self.waiting_tickets }
     }
+
+    fn is_overcommit_owner(&self, task: &ReservationState) -> bool {
+        task.overcommit_ticket.is_some() && task.overcommit_ticket == self.overcommit_ticket
+    }
 }
 
 impl MemoryBudget {
@@ -93,7 +100,8 @@ impl MemoryBudget {
         Self::with_timeout(capacity, ADMISSION_TIMEOUT)
     }
 
-    fn with_timeout(capacity: u64, admission_timeout: Duration) -> Arc<Self> {
+    /// Like [`Self::new`], with another limit on each wait for memory.
+    pub fn with_timeout(capacity: u64, admission_timeout: Duration) -> Arc<Self> {
         Arc::new(Self { capacity, admission_timeout, state: Mutex::default(), state_change: Condvar::new() })
     }
 
@@ -137,6 +145,18 @@ impl MemoryBudget {
 
     fn get_large_limit(&self) -> u64 {
         self.capacity / 4 * 3
+    }
+
+    /// An owner that fits into the budget again loses the permit, because a slow client can keep it alive for long.
+    fn transfer_overcommit_permit(&self, state: &mut BudgetState, task: &mut ReservationState) -> bool {
+        let is_within_budget =
+            state.large_size <= self.get_large_limit() && state.read_size <= self.capacity / 2;
+        if state.overcommit_ticket.is_none() || is_within_budget && !state.is_overcommit_in_step {
+            task.overcommit_ticket = Some(state.next_ticket);
+            (state.overcommit_ticket, state.is_overcommit_in_step) = (task.overcommit_ticket, false);
+            state.next_ticket += 1;
+        }
+        state.is_overcommit_owner(task)
     }
 
     /// Waits in order of arrival until `size` fits, and the other large tasks have room to double. Only a read waits
@@ -189,7 +209,17 @@ struct ReservationState {
     is_large: bool,
     small_task_permit: Option<Box<dyn Send>>,
     skips_admission_queue: bool,
-    has_overcommit_permit: bool,
+    overcommit_ticket: Option<u64>,
+    /// The charge of [`Reservation::start_stream`].
+    stream_buffer_size: Option<u64>,
+    waits_in_stream: bool,
+}
+
+/// The charges of a [`Reservation`] before a step.
+struct Checkpoint {
+    /// Without the buffers of the stream, which may start during the step.
+    table_size: u64,
+    object_buffer_size: u64,
 }
 
 /// The largest size of one data structure that has been charged.
@@ -222,28 +252,105 @@ impl Reservation {
             .inspect_err(|_| _ = self.charged_size.fetch_sub(byte_count as u64, Relaxed))
     }
 
+    /// Like [`Self::charge_bytes`], without the wait of [`Self::enable_stream_waits`]. Returns whether it has succeeded.
+    pub(crate) fn charge_optional_bytes(&self, byte_count: usize) -> bool {
+        let waits_in_stream = std::mem::take(&mut self.state.lock().waits_in_stream);
+        let is_charged = self.charge_bytes(byte_count).is_ok();
+        self.state.lock().waits_in_stream = waits_in_stream;
+        is_charged
+    }
+
     /// Takes a share of the budget for later charges, which cannot fail as long as they fit into it.
     pub(crate) fn reserve_headroom(&self) -> Result<()> {
-        let headroom = (self.budget.capacity / HEADROOM_DIVISOR).max(MIN_HEADROOM_SIZE);
-        self.grow_share(self.charged_size.load(Relaxed) + headroom, false)
+        self.grow_share(self.charged_size.load(Relaxed) + self.get_headroom_size(), false)
     }
 
-    /// Runs `step` without a wait for memory. Its charges are cancelled if it fails, so that it can be repeated.
+    fn get_headroom_size(&self) -> u64 {
+        (self.budget.capacity / HEADROOM_DIVISOR).max(MIN_HEADROOM_SIZE)
+    }
+
+    /// Returns the longest wait for memory.
+    pub(crate) fn get_wait_timeout(&self) -> Duration {
+        self.budget.admission_timeout
+    }
+
+    /// Runs `step` without a wait for memory. Its charges are released if it fails, so that it can be repeated.
     pub(crate) fn try_step<T>(&self, step: impl FnOnce() -> Result<T>) -> Result<T> {
-        let counters =
-            [&self.charged_size, &self.object_buffers.0].map(|counter| (counter, counter.load(Relaxed)));
-        self.state.lock().skips_admission_queue = true;
+        let checkpoint = self.create_checkpoint();
+        self.mark_step(true);
         let result = step();
-        self.state.lock().skips_admission_queue = false;
-        result.inspect_err(|_| counters.iter().for_each(|(counter, size)| counter.store(*size, Relaxed)))
+        self.mark_step(false);
+        result.inspect_err(|_| self.restore_checkpoint(checkpoint))
     }
 
-    /// Lets this task exceed the budget until its end. Returns false if another task has that permit.
-    pub(crate) fn acquire_overcommit_permit(&self) -> bool {
+    fn mark_step(&self, is_in_step: bool) {
         let mut own_state = self.state.lock();
-        own_state.has_overcommit_permit |=
-            !std::mem::replace(&mut self.budget.state.lock().is_overcommitted, true);
-        own_state.has_overcommit_permit
+        own_state.skips_admission_queue = is_in_step;
+        if own_state.overcommit_ticket.is_some()
+            && let mut state = self.budget.state.lock()
+            && state.is_overcommit_owner(&own_state)
+        {
+            state.is_overcommit_in_step = is_in_step;
+        }
+    }
+
+    /// Runs `step`, whose memory does not outlive it, and returns that to the budget.
+    pub(crate) fn run_temporary_step<T>(&self, step: impl FnOnce() -> T) -> T {
+        let (checkpoint, result) = (self.create_checkpoint(), step());
+        self.restore_checkpoint(checkpoint);
+        result
+    }
+
+    fn create_checkpoint(&self) -> Checkpoint {
+        Checkpoint {
+            table_size: self.charged_size.load(Relaxed) - self.state.lock().stream_buffer_size.unwrap_or(0),
+            object_buffer_size: self.object_buffers.0.load(Relaxed),
+        }
+    }
+
+    /// Keeps the buffers of the stream, and the headroom if the task has it.
+    fn restore_checkpoint(&self, checkpoint: Checkpoint) {
+        let own_state = self.state.lock();
+        let size = checkpoint.table_size + own_state.stream_buffer_size.unwrap_or(0);
+        self.charged_size.store(size, Relaxed);
+        self.object_buffers.0.store(checkpoint.object_buffer_size, Relaxed);
+        let excess_size = self.granted_size.load(Relaxed).saturating_sub(size + self.get_headroom_size());
+        self.release_share(excess_size, own_state.is_large);
+    }
+
+    fn release_share(&self, size: u64, is_large: bool) {
+        if size > 0 {
+            let mut state = self.budget.state.lock();
+            *state.select_total(is_large) -= size;
+            state.read_size -= if self.is_read && is_large { size } else { 0 };
+            state.small_read_size -= if self.is_read && !is_large { size } else { 0 };
+            self.granted_size.fetch_sub(size, Relaxed);
+        }
+        if is_large {
+            self.budget.state_change.notify_all();
+        }
+    }
+
+    /// Lets the next [`Self::try_step`] exceed the budget, and so the later charges until another task gets the permit.
+    /// Returns false if another task needs it.
+    pub(crate) fn acquire_overcommit_permit(&self) -> bool {
+        let (mut own_state, mut state) = (self.state.lock(), self.budget.state.lock());
+        let is_owner = self.budget.transfer_overcommit_permit(&mut state, &mut own_state);
+        state.is_overcommit_in_step |= is_owner;
+        is_owner
+    }
+
+    /// After [`Self::start_stream`], a charge that does not fit waits for memory or for the permit to exceed the budget.
+    pub(crate) fn enable_stream_waits(&self) {
+        self.state.lock().waits_in_stream = true;
+    }
+
+    /// Charges the buffers of a response that is about to start, and marks the task as long-lived.
+    pub fn start_stream(&self, buffer_size: usize) -> Result<()> {
+        self.mark_long_lived()?;
+        self.charge_bytes(buffer_size)?;
+        self.state.lock().stream_buffer_size = Some(buffer_size as u64);
+        Ok(())
     }
 
     /// Charges bytes whose lifetime a client controls.
@@ -313,49 +420,60 @@ impl Reservation {
         let needs_admission =
             matches!(self.policy, ShortagePolicy::WaitOrFail | ShortagePolicy::WaitOrExceed)
                 && !own_state.skips_admission_queue
+                && !state.is_overcommit_owner(&own_state)
                 && (old_size..new_size).contains(&max_small_size);
-        let is_admitted = !needs_admission || budget.wait_for_admission(&mut state, new_size, self);
-        let other_small_read_size =
-            state.small_read_size - if self.is_read && !own_state.is_large { old_size } else { 0 };
-        let is_large =
-            is_large || self.is_read && other_small_read_size + new_size > capacity / SMALL_READS_DIVISOR;
-        let limit = if is_large {
-            large_limit.min(capacity.saturating_sub(state.small_size))
-        } else {
-            capacity - state.large_size.min(large_limit)
-        };
-        let other_size =
-            *state.select_total(is_large) - if is_large == own_state.is_large { old_size } else { 0 };
-        let other_read_size = state.read_size - if self.is_read && own_state.is_large { old_size } else { 0 };
-        let is_large_read = self.is_read && is_large;
-        let has_room = other_size + new_size <= limit && !(is_large_read && other_read_size > capacity / 2);
-        if !(may_exceed || own_state.has_overcommit_permit || is_admitted && has_room) {
-            return self.cancellation.check_cancellation().and(Err(Error::MemoryShortage { capacity }));
+        let may_wait = own_state.waits_in_stream
+            && own_state.stream_buffer_size.is_some()
+            && !own_state.skips_admission_queue;
+        let deadline = may_wait.then(|| Instant::now() + budget.admission_timeout);
+        let is_admitted =
+            !needs_admission || budget.wait_for_admission(&mut state, new_size, self) || may_wait;
+        loop {
+            let other_small_read_size =
+                state.small_read_size - if self.is_read && !own_state.is_large { old_size } else { 0 };
+            let is_large =
+                is_large || self.is_read && other_small_read_size + new_size > capacity / SMALL_READS_DIVISOR;
+            let limit = if is_large {
+                large_limit.min(capacity.saturating_sub(state.small_size))
+            } else {
+                capacity - state.large_size.min(large_limit)
+            };
+            let other_size =
+                *state.select_total(is_large) - if is_large == own_state.is_large { old_size } else { 0 };
+            let other_read_size =
+                state.read_size - if self.is_read && own_state.is_large { old_size } else { 0 };
+            let is_large_read = self.is_read && is_large;
+            let has_room =
+                other_size + new_size <= limit && !(is_large_read && other_read_size > capacity / 2);
+            if may_exceed
+                || state.is_overcommit_owner(&own_state)
+                || is_admitted && has_room
+                || may_wait && budget.transfer_overcommit_permit(&mut state, &mut own_state)
+            {
+                state.read_size = other_read_size + if is_large_read { new_size } else { 0 };
+                state.small_read_size =
+                    other_small_read_size + if self.is_read && !is_large { new_size } else { 0 };
+                *state.select_total(own_state.is_large) -= old_size;
+                *state.select_total(is_large) += new_size;
+                own_state.is_large = is_large;
+                self.granted_size.store(new_size, Relaxed);
+                return Ok(());
+            }
+            self.cancellation.check_cancellation()?;
+            if deadline.is_none_or(|deadline| Instant::now() >= deadline) {
+                return Err(Error::MemoryShortage { capacity });
+            }
+            budget.state_change.wait_for(&mut state, POLL_INTERVAL);
         }
-        state.read_size = other_read_size + if is_large_read { new_size } else { 0 };
-        state.small_read_size = other_small_read_size + if self.is_read && !is_large { new_size } else { 0 };
-        *state.select_total(own_state.is_large) -= old_size;
-        *state.select_total(is_large) += new_size;
-        own_state.is_large = is_large;
-        self.granted_size.store(new_size, Relaxed);
-        Ok(())
     }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        let (size, is_large) = (*self.granted_size.get_mut(), self.state.get_mut().is_large);
-        if size > 0 {
-            let mut state = self.budget.state.lock();
-            *state.select_total(is_large) -= size;
-            state.read_size -= if self.is_read && is_large { size } else { 0 };
-            state.small_read_size -= if self.is_read && !is_large { size } else { 0 };
-        }
-        if self.state.get_mut().has_overcommit_permit {
-            self.budget.state.lock().is_overcommitted = false;
-        }
-        if is_large {
-            self.budget.state_change.notify_all();
+        let ReservationState { is_large, overcommit_ticket, .. } = *self.state.get_mut();
+        self.release_share(self.granted_size.load(Relaxed), is_large);
+        if let Some(ticket) = overcommit_ticket {
+            self.budget.state.lock().overcommit_ticket.take_if(|owner| *owner == ticket);
         }
     }
 }

@@ -186,8 +186,7 @@ struct ResponseOutput<'a> {
 impl ResponseOutput<'_> {
     fn admit_stream(&mut self) -> Result<()> {
         self.stream_permits = Some(self.quotas.acquire_stream_permits()?);
-        self.reservation.mark_long_lived()?;
-        Ok(self.reservation.charge_bytes(STREAM_BUFFER_SIZE)?)
+        Ok(self.reservation.start_stream(STREAM_BUFFER_SIZE)?)
     }
 
     fn start_stream(&mut self) -> io::Result<&mut BodyWriter> {

@@ -76,6 +76,12 @@ impl PackSpecification {
     fn is_full_clone(&self) -> bool {
         self.haves.is_empty() && self.shallow_commits.is_empty() && self.options.filter == Filter::NONE
     }
+
+    /// Returns the commit of a depth-1 clone of one branch or tag.
+    fn find_depth_one_tip(&self, reader: &ObjectReader<'_>) -> Result<Option<ObjectId>> {
+        let (&[tip], []) = (&self.shallow_commits[..], &self.haves[..]) else { return Ok(None) };
+        Ok(peel_to_commits(reader, &self.wants)?.contains(&tip).then_some(tip))
+    }
 }
 
 /// Entries that a pack copies in bulk. With the receiver's objects, they are closed under delta bases, and under the links that the filter keeps.

@@ -70,7 +70,11 @@ struct PackCapture<'a, F> {
 impl<F: FnOnce(Option<Arc<SharedPack>>)> Write for PackCapture<'_, F> {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
         let is_too_large = |_: &mut F| {
-            self.pack.size + data.len() > self.max_size || self.reader.charge_bytes(data.len()).is_err()
+            self.pack.size + data.len() > self.max_size
+                || self
+                    .reader
+                    .reservation
+                    .is_some_and(|reservation| !reservation.charge_optional_bytes(data.len()))
         };
         if let Some(publish_pack) = self.publish_pack.take_if(is_too_large) {
             publish_pack(None);
@@ -108,6 +112,9 @@ pub(crate) fn write_shared_pack(
     output: &mut dyn Write,
 ) -> Result<()> {
     let key = compute_key(reader, specification)?;
+    if let (Some(reservation), Some(_)) = (reader.reservation, specification.find_depth_one_tip(reader)?) {
+        reservation.enable_stream_waits();
+    }
     if !matches!(reader.cache.packs.peek(&key), Some(Some(_)))
         && write_snapshot_pack(reader, specification, output)?
     {

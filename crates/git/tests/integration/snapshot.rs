@@ -694,25 +694,72 @@ fn stops_compacting_for_branches_that_each_lack_the_delta_bases_of_the_other() {
     assert_eq!(fixture.take_written_size(), 0);
 }
 
-/// Shows the open bug B280.
 #[test]
-#[should_panic(expected = "the started clone has failed: MemoryShortage")]
 fn completes_a_started_clone_that_falls_back_to_the_per_object_path() {
     let (mut fixture, budget) = (create_linear_history(1), MemoryBudget::new(64 << 20));
     let wants = fixture.origin.run_git("rev-parse c0");
-    let reservations = [(); 2].map(|()| budget.create_read_reservation(ShortagePolicy::Fail));
-    reservations[1].mark_long_lived().unwrap();
+    let [first_clone, second_clone] = [(); 2].map(|()| budget.create_read_reservation(ShortagePolicy::Fail));
+    second_clone.start_stream(0).unwrap();
     let other_task = budget.create_reservation(ShortagePolicy::Exceed);
     other_task.charge_bytes(64 << 20).unwrap();
     // The first clone keeps the permit to exceed the budget.
-    let reader = fixture.repository.get_reader().with_reservation(&reservations[0]);
+    let reader = fixture.repository.get_reader().with_reservation(&first_clone);
     fixture.write_with_reader(reader, &wants, None, &mut io::sink()).unwrap();
     fixture.reset_cache(|options| options.disk_capacity_bytes = 1);
-    // During the first keepalive of the second clone, a third one finds that the snapshot does not fit.
-    let callback = |_| fixture.write_response(&wants, None, &mut io::sink()).map_err(io::Error::other);
+    let (fixture, wants, (sender, receiver)) = (&fixture, &wants, std::sync::mpsc::channel());
+    std::thread::scope(|scope| {
+        // The second clone falls back 1 s after its first keepalive, and the first one ends later.
+        scope.spawn(move || {
+            _ = receiver.recv();
+            std::thread::sleep(Duration::from_secs(3));
+            drop(first_clone);
+        });
+        // During that keepalive, a third clone finds that the snapshot does not fit.
+        let callback = move |_| {
+            fixture.write_response(wants, None, &mut io::sink()).unwrap();
+            _ = sender.send(());
+            Ok(())
+        };
+        let mut output = KeepaliveOutput { bytes: Vec::new(), keepalive_count: 0, callback };
+        let reader = fixture.repository.get_reader().with_reservation(&second_clone);
+        let result = fixture.write_with_reader(reader, wants, None, &mut output);
+        assert!(output.keepalive_count > 0, "result={result:?}");
+        result.expect("the started clone has failed");
+        fixture.check_response(wants, None, &output.bytes);
+    });
+}
+
+/// Returns the reservation of a depth-1 clone whose client has not read the end of the pack yet.
+fn run_started_clone(fixture: &Fixture, budget: &Arc<MemoryBudget>) -> Result<Reservation> {
+    fixture.repository.cache.remove_idle_snapshots(Duration::ZERO);
+    let reservation = budget.create_read_reservation(ShortagePolicy::WaitOrFail);
+    let reader = fixture.repository.get_reader().with_reservation(&reservation);
+    let callback =
+        |keepalive_count| if keepalive_count < 10 { Ok(()) } else { Err(io::ErrorKind::TimedOut.into()) };
     let mut output = KeepaliveOutput { bytes: Vec::new(), keepalive_count: 0, callback };
-    let reader = fixture.repository.get_reader().with_reservation(&reservations[1]);
-    let result = fixture.write_with_reader(reader, &wants, None, &mut output);
-    assert!(output.keepalive_count > 0, "result={result:?}");
-    result.expect("the started clone has failed");
+    fixture.write_with_reader(reader, &fixture.origin.run_git("rev-parse c0"), None, &mut output)?;
+    Ok(reservation)
+}
+
+#[test]
+fn updates_a_snapshot_beside_slow_clones_that_have_exceeded_the_budget() {
+    let fixture = import_commits(SHA1, [format_file("large", &"a".repeat(1 << 20))].into_iter());
+    let budget = MemoryBudget::new(64 << 20);
+    // This leaves less than the buffers for the file.
+    let other_task = budget.create_reservation(ShortagePolicy::Exceed);
+    other_task.charge_bytes(41 << 20).unwrap();
+    let initial_size = budget.get_reserved_size();
+    let _clones = [(); 3].map(|()| run_started_clone(&fixture, &budget).unwrap());
+    assert!(budget.get_reserved_size() - initial_size < 4 << 20, "size={}", budget.get_reserved_size());
+}
+
+#[test]
+fn refuses_a_started_clone_after_the_timeout_of_its_wait() {
+    let (fixture, budget) =
+        (create_linear_history(1), MemoryBudget::with_timeout(64 << 20, Duration::from_secs(1)));
+    let other_task = budget.create_reservation(ShortagePolicy::Exceed);
+    other_task.charge_bytes(64 << 20).unwrap();
+    let _slow_clone = run_started_clone(&fixture, &budget).unwrap();
+    let result = run_started_clone(&fixture, &budget).map(drop);
+    assert!(matches!(result, Err(Error::MemoryShortage { .. })), "{result:?}");
 }

@@ -26,11 +26,11 @@ pub use directory::SNAPSHOT_FILE_PREFIX;
 use file::{Snapshot, SnapshotKey};
 use refquorum_types::ObjectId;
 use selection::Selection;
-use shortage::retry_on_shortage;
+use shortage::{retry_on_shortage, run_temporary_step};
 use update::MissingObjects;
 
 use super::writer::{EntryFormat, PackOutput, WAITING_KEEPALIVE_INTERVAL, write_entries};
-use super::{PackPrefix, PackSpecification, list_objects, peel_to_commits};
+use super::{PackPrefix, PackSpecification, list_objects};
 use crate::pack::encode_pack_header;
 use crate::{ObjectKind, ObjectReader, Result};
 
@@ -73,18 +73,16 @@ fn select_objects<'a>(
     specification: &PackSpecification,
     output: &mut PackOutput<'_>,
 ) -> Result<Option<Selection<'a>>> {
-    let PackSpecification { wants, shallow_commits, options, .. } = specification;
+    let PackSpecification { wants, options, .. } = specification;
     if !options.use_offset_deltas {
         return Ok(None);
     } else if wants.len() >= MIN_BLOB_COUNT && wants.iter().all(|(_, kind)| *kind == ObjectKind::Blob) {
         return select_blobs(cache, reader, wants.iter().map(|(oid, _)| oid));
     }
-    let (&[tip], Some(kinds)) = (&shallow_commits[..], options.filter.list_whole_kinds()) else {
+    let kinds = options.filter.list_whole_kinds().filter(|kinds| kinds.contains(&ObjectKind::Tree));
+    let (Some(tip), Some(kinds)) = (specification.find_depth_one_tip(reader)?, kinds) else {
         return Ok(None);
     };
-    if !kinds.contains(&ObjectKind::Tree) || !peel_to_commits(reader, wants)?.contains(&tip) {
-        return Ok(None);
-    }
     let key = SnapshotKey { repository: reader.cache_key, has_blobs: kinds.contains(&ObjectKind::Blob) };
     select_tree(cache, reader, key, reader.load_commit(&tip, |commit| commit.tree)?, output)
 }
@@ -123,13 +121,14 @@ fn select_large_tree<'a>(
 ) -> Result<Option<Selection<'a>>> {
     for _ in 0..MAX_ATTEMPT_COUNT {
         let Some(snapshot) = cache.open_snapshot(key) else { break };
-        let root = match add_tree(cache, reader, &snapshot, tree, output) {
+        let root = match run_temporary_step(reader, || add_tree(cache, reader, &snapshot, tree, output)) {
             Err(_) if snapshot.is_closed() => continue,
             result => result?,
         };
         snapshot.index.write().record_root(root);
         let selection = Selection::from_roots(reader, snapshot, &[root])?;
-        if let Some(replacement) = compaction::compact_if_due(cache, &selection)
+        if let Some(replacement) =
+            run_temporary_step(reader, || compaction::compact_if_due(cache, &selection))
             && let Some(root) = replacement.find_row(&tree)
         {
             return Selection::from_roots(reader, replacement, &[root]).map(Some);
