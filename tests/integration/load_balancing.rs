@@ -496,7 +496,9 @@ fn haproxy_ends_the_review_read_of_a_closed_connection() {
     let request = agent.get(&url).header("Authorization", format!("Bearer {}", remote.token));
     request.config().timeout_global(Some(Duration::from_secs(1))).build().call().unwrap_err();
     let start_time = std::time::Instant::now();
-    wait_until("the traversal has ended", || !NODES.into_iter().any(has_reservation));
+    wait_until("the traversal has ended", || {
+        ![EAST_1, EAST_2, WEST_1, WEST_2].into_iter().any(has_reservation)
+    });
     assert!(start_time.elapsed() < Duration::from_secs(5), "elapsed={:?}", start_time.elapsed());
 }
 

@@ -182,3 +182,16 @@ fn keeps_no_attribute_that_cannot_affect_an_archive() {
     let reserved_size = compare_with_git(&GitDirectory::init_repository(SHA1), files);
     assert!(reserved_size < 8 * attributes.len() as u64, "reserved_size={reserved_size}");
 }
+
+#[test]
+fn agrees_with_git_on_mutated_attributes() {
+    let git = GitDirectory::init_repository(SHA1);
+    let attributes =
+        b"[attr]m ident eol=crlf\n*.[ch] m\nd/**/a? export-ignore\n\"e f\" text eol=crlf\n/d/ -m\n";
+    for seed in 0..100 {
+        let attributes = crate::fuzz::mutate_bytes(attributes, seed);
+        let mut files = Vec::from(["a.c", "d/a.h", "d/e/ab", "e f"].map(|path| (path, &b"$Id$\n"[..])));
+        files.push((".gitattributes", &attributes));
+        compare_with_git(&git, &files);
+    }
+}

@@ -1,5 +1,7 @@
-//! The limits on the work of a patch.
+//! Patches, and the limits on their work.
 
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use refquorum_git::ObjectKind;
 use refquorum_git::diff::{FileVersion, PatchBuilder, PatchOmission, PathChange};
 use refquorum_git::object::FileMode;
@@ -34,4 +36,28 @@ fn charges_the_search_of_a_patch_to_its_page() {
     let (old, new) = ("\n".repeat(10_000), "\n\nx\n".repeat(2500));
     let (patch, cost) = build_patch([&old, &new]);
     assert!(patch.is_ok() && cost > 20 * (old.len() + new.len()), "cost={cost}");
+}
+
+#[test]
+fn git_applies_the_patches_of_random_texts() {
+    let (git, mut random) = (GitDirectory::new(), StdRng::seed_from_u64(1));
+    let (mut patches, mut expected_texts) = (Vec::new(), Vec::new());
+    for index in 0..500 {
+        let [old, new]: [String; 2] = [(); 2].map(|()| {
+            let fragment_count = random.random_range(1..60);
+            (0..fragment_count)
+                .map(|_| ["\n", "a\n", "a\n", "b", " c\r\n"][random.random_range(0..5)])
+                .collect()
+        });
+        std::fs::write(git.join_path(&index.to_string()), &old).unwrap();
+        if old != new {
+            patches.extend(format!("--- a/{index}\n+++ b/{index}\n").bytes());
+            patches.extend(build_patch([&old, &new]).0.unwrap());
+        }
+        expected_texts.push(new);
+    }
+    git.pipe_git("apply --whitespace=nowarn", &patches);
+    for (index, expected) in expected_texts.iter().enumerate() {
+        assert_eq!(&std::fs::read_to_string(git.join_path(&index.to_string())).unwrap(), expected);
+    }
 }

@@ -715,9 +715,11 @@ fn completes_a_started_clone_that_falls_back_to_the_per_object_path() {
             drop(first_clone);
         });
         // During that keepalive, a third clone finds that the snapshot does not fit.
-        let callback = move |_| {
-            fixture.write_response(wants, None, &mut io::sink()).unwrap();
-            _ = sender.send(());
+        let callback = move |keepalive_count| {
+            if keepalive_count == 1 {
+                fixture.write_response(wants, None, &mut io::sink()).unwrap();
+                sender.send(()).unwrap();
+            }
             Ok(())
         };
         let mut output = KeepaliveOutput { bytes: Vec::new(), keepalive_count: 0, callback };

@@ -161,7 +161,7 @@ mod tests {
             let chunks = [response.slice(..split_index), Bytes::new(), response.slice(split_index..)];
             let frames = stream::iter(chunks).enumerate().then(async |(index, chunk)| {
                 sleep(KEEPALIVE_INTERVAL * 3 / 2 * u32::from(index == 1)).await;
-                Ok(Frame::data(chunk))
+                Ok::<_, refquorum_transport::body::BodyError>(Frame::data(chunk))
             });
             let actual = insert_keepalives(box_body(StreamBody::new(frames))).collect().await.unwrap();
             let mut expected = packets.to_vec();
