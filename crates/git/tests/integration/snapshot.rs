@@ -745,7 +745,8 @@ fn run_started_clone(fixture: &Fixture, budget: &Arc<MemoryBudget>) -> Result<Re
 
 #[test]
 fn updates_a_snapshot_beside_slow_clones_that_have_exceeded_the_budget() {
-    let fixture = import_commits(SHA1, [format_file("large", &"a".repeat(1 << 20))].into_iter());
+    let files: String = (0..20).map(|number| format_file(&number.to_string(), &number.to_string())).collect();
+    let fixture = import_commits(SHA1, [format_file("large", &"a".repeat(1 << 20)) + &files].into_iter());
     let budget = MemoryBudget::new(64 << 20);
     // This leaves less than the buffers for the file.
     let other_task = budget.create_reservation(ShortagePolicy::Exceed);
