@@ -67,9 +67,7 @@ fn deepens_branches_of_different_depths_without_shortening_any() {
 #[test]
 fn rejects_a_deepening_that_can_shorten_an_unchanged_branch() {
     let negotiation_tip = "--negotiation-tip=refs/remotes/origin/*";
-    for (version, local_count, remedy) in
-        [(0, 1, "protocol version 2"), (0, 600, "--negotiation-tip"), (2, 600, "--negotiation-tip")]
-    {
+    for (version, local_count, remedy) in [(0, 1, "protocol version 2"), (0, 600, "--negotiation-tip")] {
         let ((origin, server), clone) = (start_origin(), GitDirectory::new());
         add_commits(&origin, "topic", "from main~10", 9000, 1);
         origin.run_git(&format!("push -q --mirror {}", server.url));
@@ -88,6 +86,67 @@ fn rejects_a_deepening_that_can_shorten_an_unchanged_branch() {
         assert_eq!(count_commits(), ["30", "1"], "version={version}");
         clone.run_git(&format!("-c protocol.version=2 fetch -q --deepen=3 {negotiation_tip}"));
         assert_eq!(count_commits(), ["30", "22"], "version={version}");
+    }
+}
+
+/// Adds branches of one commit, which are newer than `main`.
+fn add_branches(repository: &GitDirectory, parent: &str, count: u64) {
+    let format_commit = |index| {
+        let time = FIRST_COMMIT_TIME + 1000 + index;
+        format!(
+            "commit refs/heads/b{index}\ncommitter T <t@example.com> {time} +0000\ndata 0\nfrom {parent}\n\n"
+        )
+    };
+    repository.pipe_git("fast-import --quiet", (0..count).map(format_commit).collect::<String>().as_bytes());
+}
+
+#[test]
+fn shortens_no_branch_behind_many_newer_commits() {
+    // With 20 commits of `topic`, the first round has only haves of a wanted branch, and gets acknowledgments.
+    for (topic_count, are_commits_stored) in [(1, true), (1, false), (20, true), (20, false)] {
+        let ((origin, server), clone) = (start_origin(), GitDirectory::new());
+        let push_refs = || origin.run_git(&format!("push -q --mirror {}", server.url));
+        add_commits(&origin, "topic", "from main~10", 9000, topic_count);
+        push_refs();
+        clone.run_git(&format!("clone -q --single-branch {} .", server.url));
+        clone.run_git("remote set-branches origin *");
+        clone.run_git(&format!("fetch -q --depth={topic_count} origin topic"));
+        add_branches(
+            if are_commits_stored { &origin } else { &clone },
+            &origin.run_git("rev-parse main~29"),
+            600,
+        );
+        push_refs();
+        clone.run_git("fetch -q");
+        add_commits(&origin, "topic", "from topic^0", 9100, 1);
+        push_refs();
+        let context = format!("topic_count={topic_count}, are_commits_stored={are_commits_stored}");
+        let count_commits = |name| clone.run_git(&format!("rev-list --count origin/{name}"));
+        let output = clone.try_git("-c protocol.version=2 fetch -q --deepen=3", &[]);
+        assert_eq!(count_commits("main"), "30", "{context}");
+        if topic_count == 20 {
+            assert!(String::from_utf8_lossy(&output.stderr).contains("without --deepen first"), "{context}");
+            assert_eq!(count_commits("topic"), "20", "{context}");
+            clone.run_git("fetch -q");
+            clone.run_git("-c protocol.version=2 fetch -q --deepen=3");
+        }
+        let expected = ["30".to_owned(), (topic_count + 21).to_string()];
+        assert_eq!(["main", "topic"].map(count_commits), expected, "{context}");
+        clone.run_git("fsck --connectivity-only");
+    }
+}
+
+#[test]
+fn deepens_a_clone_that_lacks_a_tag_on_its_new_boundary() {
+    for options in ["--depth=1 --no-single-branch", "--depth=20"] {
+        let ((origin, server), clone) = (start_origin(), GitDirectory::new());
+        add_branches(&origin, &origin.run_git("rev-parse old"), 400);
+        let depth = if options == "--depth=20" { 20 } else { 1 };
+        origin.run_git(&format!("tag v1 main~{depth}"));
+        origin.run_git(&format!("push -q --mirror {}", server.url));
+        clone.run_git(&format!("clone -q --no-tags {options} {} .", server.url));
+        clone.run_git("-c protocol.version=2 fetch -q --deepen=3");
+        assert_eq!(clone.run_git("rev-list --count main"), (depth + 3).to_string(), "options={options}");
     }
 }
 
