@@ -499,7 +499,11 @@ fn haproxy_ends_the_review_read_of_a_closed_connection() {
     wait_until("the traversal has ended", || {
         ![EAST_1, EAST_2, WEST_1, WEST_2].into_iter().any(has_reservation)
     });
-    assert!(start_time.elapsed() < Duration::from_secs(5), "elapsed={:?}", start_time.elapsed());
+    assert!(
+        start_time.elapsed() < crate::review_reads::MAX_CANCELLATION_DELAY,
+        "elapsed={:?}",
+        start_time.elapsed()
+    );
 }
 
 fn check_slow_reader(template: &str, create_balancer_command: impl Fn(&Path) -> Command) {

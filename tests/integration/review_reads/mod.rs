@@ -5,7 +5,7 @@ mod differential;
 mod requests;
 mod resources;
 
-pub use resources::push_slow_tree;
+pub use resources::{MAX_CANCELLATION_DELAY, push_slow_tree};
 use serde_json::Value;
 
 use crate::harness::*;

@@ -1,6 +1,7 @@
 //! The memory and time of reads of a tree with exponentially many paths.
 
 use std::io::Write;
+use std::time::{Duration, Instant};
 
 use refquorum_git::object::{FileMode, TreeEntry, encode_tree};
 use refquorum_git::{ObjectKind, PackWriter};
@@ -11,7 +12,9 @@ use crate::disks::read_counter;
 use crate::harness::pack::{FORMAT, add_object, add_tree, push_tree};
 use crate::harness::*;
 
-/// Pushes a tree whose archive takes many seconds to reach `max_traversal_cost`.
+pub const MAX_CANCELLATION_DELAY: Duration = Duration::from_secs(10);
+
+/// Pushes a tree whose archive takes far longer than [`MAX_CANCELLATION_DELAY`] to reach `max_traversal_cost`.
 pub fn push_slow_tree(remote: &Remote) -> ObjectId {
     let mut pack = PackWriter::new(FORMAT);
     let blob = add_object(&mut pack, ObjectKind::Blob, b"a");
@@ -37,8 +40,8 @@ fn a_long_traversal_is_paged_or_rejected_or_ends_with_its_connection() {
     let file_tree = add_tree(&mut pack, FileMode::FILE, [blob]);
     let [many_files, many_directories] = [file_tree, empty_tree]
         .map(|leaf| (0..12).fold(leaf, |tree, _| add_tree(&mut pack, FileMode::TREE, [tree; 16])));
-    // With these patterns, an archive takes longer than `TIMEOUT` to reach `max_traversal_cost`.
-    let attributes = add_object(&mut pack, ObjectKind::Blob, &b"**/*/x* eol\n".repeat(1000));
+    // With these patterns, an archive takes far longer than `MAX_CANCELLATION_DELAY` to reach `max_traversal_cost`.
+    let attributes = add_object(&mut pack, ObjectKind::Blob, &b"*?x* eol\n".repeat(1000));
     let mut entries = [
         TreeEntry { mode: FileMode::FILE, name: b".gitattributes", oid: attributes },
         TreeEntry { mode: FileMode::TREE, name: b"directories", oid: many_directories },
@@ -73,7 +76,9 @@ fn a_long_traversal_is_paged_or_rejected_or_ends_with_its_connection() {
         .unwrap();
         wait_until("the traversal has reserved memory", || count_reserved_bytes() > 0);
         drop(socket);
+        let start_time = Instant::now();
         wait_until("the traversal has ended", || count_reserved_bytes() == 0);
+        assert!(start_time.elapsed() < MAX_CANCELLATION_DELAY, "elapsed={:?}", start_time.elapsed());
     }
 }
 

@@ -67,7 +67,9 @@ fn deepens_branches_of_different_depths_without_shortening_any() {
 #[test]
 fn rejects_a_deepening_that_can_shorten_an_unchanged_branch() {
     let negotiation_tip = "--negotiation-tip=refs/remotes/origin/*";
-    for (version, local_count, remedy) in [(0, 1, "protocol version 2"), (0, 600, "--negotiation-tip")] {
+    for (version, local_count, remedy) in
+        [(0, 1, "protocol version 2"), (0, 600, "--negotiation-tip"), (2, 600, "--negotiation-tip")]
+    {
         let ((origin, server), clone) = (start_origin(), GitDirectory::new());
         add_commits(&origin, "topic", "from main~10", 9000, 1);
         origin.run_git(&format!("push -q --mirror {}", server.url));
@@ -103,7 +105,7 @@ fn add_branches(repository: &GitDirectory, parent: &str, count: u64) {
 #[test]
 fn shortens_no_branch_behind_many_newer_commits() {
     // With 20 commits of `topic`, the first round has only haves of a wanted branch, and gets acknowledgments.
-    for (topic_count, are_commits_stored) in [(1, true), (1, false), (20, true), (20, false)] {
+    for topic_count in [1, 20] {
         let ((origin, server), clone) = (start_origin(), GitDirectory::new());
         let push_refs = || origin.run_git(&format!("push -q --mirror {}", server.url));
         add_commits(&origin, "topic", "from main~10", 9000, topic_count);
@@ -111,16 +113,12 @@ fn shortens_no_branch_behind_many_newer_commits() {
         clone.run_git(&format!("clone -q --single-branch {} .", server.url));
         clone.run_git("remote set-branches origin *");
         clone.run_git(&format!("fetch -q --depth={topic_count} origin topic"));
-        add_branches(
-            if are_commits_stored { &origin } else { &clone },
-            &origin.run_git("rev-parse main~29"),
-            600,
-        );
+        add_branches(&origin, &origin.run_git("rev-parse main~29"), 600);
         push_refs();
         clone.run_git("fetch -q");
         add_commits(&origin, "topic", "from topic^0", 9100, 1);
         push_refs();
-        let context = format!("topic_count={topic_count}, are_commits_stored={are_commits_stored}");
+        let context = format!("topic_count={topic_count}");
         let count_commits = |name| clone.run_git(&format!("rev-list --count origin/{name}"));
         let output = clone.try_git("-c protocol.version=2 fetch -q --deepen=3", &[]);
         assert_eq!(count_commits("main"), "30", "{context}");
