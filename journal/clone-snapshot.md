@@ -135,8 +135,8 @@ reverted, because its third burst is unexplained. CRC-32 instead of XXH3, also i
 
 1. **A snapshot does not survive an erasure or an idle hour, and none is built in the background.** [Restarts](snapshot-restarts.md) were added later. The next clones wait with keepalives. The parallel prefetch of trees has not been timed on a long history.
 2. Blobs above 1 MiB, whole blobs above 128 KiB compressed, and trees get no new delta. Loosely similar files are rarely matched.
-3. A clone that falls back to the per-object path after its first keepalive, as on a full disk, can still be refused for memory after the 200 (B280, `completes_a_started_clone_that_falls_back_to_the_per_object_path`). So can any clone while it writes its commit and tags. That writer cannot repeat a step, because it has sent a part of its output.
-4. The clone queue sends no keepalive. It also applies to small repositories, and admits only 16 slow clones per second, repository and node.
+3. A started clone that lacks memory for 30 s is refused after its 200. See [B280](bugs/b280-started-clone-refused-for-memory.md).
+4. The clone queue also applies to small repositories, and admits only 16 slow clones per second, repository and node.
 5. A sparse checkout copies blobs only if a clone with blobs has created the snapshot. It still looks up each want, and was not timed.
 6. `blob:limit`, depths above 1, `--no-single-branch` and clients without `ofs-delta` are served per object, like all clones on a nearly full disk.
 7. A clone runs the compaction before its own pack, and other appends wait. A clone of a branch that does not fit discards the snapshot of `main`.

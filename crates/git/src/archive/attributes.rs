@@ -253,7 +253,7 @@ fn classify_state(state: StateRef<'_>) -> State {
         StateRef::Unspecified => State::Unspecified,
         StateRef::Set => State::Set,
         StateRef::Unset => State::Unset,
-        StateRef::Value(value) => match &value.as_bstr()[..] {
+        StateRef::Value(value) => match value.as_bstr() {
             text if text == "auto" => State::Auto,
             text if text == "crlf" => State::Crlf,
             text if text == "input" => State::Input,
