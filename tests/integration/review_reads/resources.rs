@@ -1,14 +1,34 @@
 //! The memory and time of reads of a tree with exponentially many paths.
 
 use std::io::Write;
+use std::time::{Duration, Instant};
 
 use refquorum_git::object::{FileMode, TreeEntry, encode_tree};
 use refquorum_git::{ObjectKind, PackWriter};
+use refquorum_types::ObjectId;
 
 use super::{get_text, list_all_pages};
 use crate::disks::read_counter;
 use crate::harness::pack::{FORMAT, add_object, add_tree, push_tree};
 use crate::harness::*;
+
+pub const MAX_CANCELLATION_DELAY: Duration = Duration::from_secs(10);
+
+/// Pushes a tree whose archive takes far longer than [`MAX_CANCELLATION_DELAY`] to reach `max_traversal_cost`.
+pub fn push_slow_tree(remote: &Remote) -> ObjectId {
+    let mut pack = PackWriter::new(FORMAT);
+    let blob = add_object(&mut pack, ObjectKind::Blob, b"a");
+    let leaf = add_tree(&mut pack, FileMode::FILE, [blob; 16]);
+    let files = (0..8).fold(leaf, |tree, _| add_tree(&mut pack, FileMode::TREE, [tree; 16]));
+    let attributes = add_object(&mut pack, ObjectKind::Blob, &b"*?x* eol\n".repeat(1000));
+    let mut entries = [
+        TreeEntry { mode: FileMode::FILE, name: b".gitattributes", oid: attributes },
+        TreeEntry { mode: FileMode::TREE, name: b"files", oid: files },
+    ];
+    let tree = add_object(&mut pack, ObjectKind::Tree, &encode_tree(&mut entries));
+    assert_contains(&push_tree(remote, pack, tree, None).1, "ok refs/heads/main");
+    tree
+}
 
 #[test]
 fn a_long_traversal_is_paged_or_rejected_or_ends_with_its_connection() {
@@ -20,8 +40,8 @@ fn a_long_traversal_is_paged_or_rejected_or_ends_with_its_connection() {
     let file_tree = add_tree(&mut pack, FileMode::FILE, [blob]);
     let [many_files, many_directories] = [file_tree, empty_tree]
         .map(|leaf| (0..12).fold(leaf, |tree, _| add_tree(&mut pack, FileMode::TREE, [tree; 16])));
-    // With these patterns, an archive takes longer than `TIMEOUT` to reach `max_traversal_cost`.
-    let attributes = add_object(&mut pack, ObjectKind::Blob, &b"**/*/x* eol\n".repeat(1000));
+    // With these patterns, an archive takes far longer than `MAX_CANCELLATION_DELAY` to reach `max_traversal_cost`.
+    let attributes = add_object(&mut pack, ObjectKind::Blob, &b"*?x* eol\n".repeat(1000));
     let mut entries = [
         TreeEntry { mode: FileMode::FILE, name: b".gitattributes", oid: attributes },
         TreeEntry { mode: FileMode::TREE, name: b"directories", oid: many_directories },
@@ -56,7 +76,9 @@ fn a_long_traversal_is_paged_or_rejected_or_ends_with_its_connection() {
         .unwrap();
         wait_until("the traversal has reserved memory", || count_reserved_bytes() > 0);
         drop(socket);
+        let start_time = Instant::now();
         wait_until("the traversal has ended", || count_reserved_bytes() == 0);
+        assert!(start_time.elapsed() < MAX_CANCELLATION_DELAY, "elapsed={:?}", start_time.elapsed());
     }
 }
 

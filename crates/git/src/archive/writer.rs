@@ -10,7 +10,7 @@ use flate2::write::GzEncoder;
 use refquorum_types::ObjectId;
 use tar::{Builder, EntryType, Header};
 
-use super::conversion::Conversion;
+use super::conversion::{Conversion, ConversionInput};
 use super::placeholders::Placeholders;
 use super::{Archive, ArchiveEntry, ArchiveFormat};
 use crate::memory::PeakSize;
@@ -22,6 +22,8 @@ const BLOCK_SIZE: u64 = 512;
 const MAX_INLINE_LINK_LENGTH: usize = 100;
 /// The name in the ustar header of an entry whose path is in a pax header.
 const PLACEHOLDER_PATH: &str = "long-path";
+/// Some readers skip a header without a name, or take it for the end of the archive.
+const PAX_HEADER_PATH: &str = "pax_header";
 /// Git's `core.bigFileThreshold`, above which it does not convert a file either.
 const MAX_CONVERTED_FILE_SIZE: u64 = 512 << 20;
 /// The memory of the state and the buffers of the gzip encoder.
@@ -36,9 +38,16 @@ pub(super) fn write_archive(
     output: &mut dyn Write,
 ) -> Result<()> {
     let is_aborted = &Cell::new(false);
+    let describe_commit = |oid| {
+        reader.load_commit(oid, |commit| {
+            (commit.get_commit_time().unsigned_abs(), Some(Placeholders::from_commit(oid, &commit)))
+        })
+    };
+    let (unix_seconds, placeholders) = archive.commit.as_ref().map_or(Ok((0, None)), describe_commit)?;
+    let (placeholders, peak_size) = (placeholders.as_ref(), &PeakSize::default());
     let write_tar = |output: &mut dyn Write| {
-        let (builder, peak_size) = (Builder::new(output), PeakSize::default());
-        let mut writer = TarWriter { reader, builder, unix_seconds: 0, placeholders: None, peak_size };
+        let mut writer =
+            TarWriter { reader, builder: Builder::new(output), unix_seconds, placeholders, peak_size };
         writer.write_entries(archive).inspect_err(|_| is_aborted.set(true))
     };
     let mut output = AbortableWriter { output, is_aborted };
@@ -71,8 +80,8 @@ struct TarWriter<'a, W: Write> {
     reader: ObjectReader<'a>,
     builder: Builder<W>,
     unix_seconds: u64,
-    placeholders: Option<Placeholders>,
-    peak_size: PeakSize,
+    placeholders: Option<&'a Placeholders>,
+    peak_size: &'a PeakSize,
 }
 
 impl<W: Write> TarWriter<'_, W> {
@@ -84,14 +93,13 @@ impl<W: Write> TarWriter<'_, W> {
 
     /// Writes the comment that `git get-tar-commit-id` reads.
     fn write_commit(&mut self, oid: &ObjectId) -> Result<()> {
-        (self.unix_seconds, self.placeholders) = self.reader.load_commit(oid, |commit| {
-            (commit.get_commit_time().unsigned_abs(), Some(Placeholders::from_commit(oid, &commit)))
-        })?;
-        let field = format!(" comment={oid}\n");
-        // The length of a record includes its own two digits.
-        let record = format!("{}{field}", field.len() + 2);
-        let mut header = self.build_header(EntryType::XGlobalHeader, 0o666, record.len() as u64)?;
-        Ok(self.builder.append_data(&mut header, "pax_global_header", record.as_bytes())?)
+        let record = encode_pax_record("comment", oid.to_string().as_bytes());
+        self.write_pax_header(EntryType::XGlobalHeader, "pax_global_header", &record)
+    }
+
+    fn write_pax_header(&mut self, entry_type: EntryType, name: &str, records: &[u8]) -> Result<()> {
+        let mut header = self.build_header(entry_type, 0o666, records.len() as u64)?;
+        Ok(self.builder.append_data(&mut header, name, records)?)
     }
 
     fn write_entry(&mut self, entry: &ArchiveEntry<'_>) -> Result<()> {
@@ -110,24 +118,28 @@ impl<W: Write> TarWriter<'_, W> {
 
     fn write_file(&mut self, entry: &ArchiveEntry<'_>, mode: u32) -> Result<()> {
         let stored = self.reader.get_entry(&entry.version.oid)?;
-        let mut size = stored.header.size;
-        if entry.conversion == Conversion::default() || size > MAX_CONVERTED_FILE_SIZE {
-            self.write_header(self.build_header(EntryType::Regular, mode, size)?, entry.path, None)?;
-            self.reader.stream_entry(&stored, self.builder.get_mut())?;
-        } else {
-            let charge_length = |length| self.reader.charge_bytes(self.peak_size.record_size(3 * length));
-            charge_length(size as usize)?;
-            let content = self.reader.resolve_entry(&stored)?.object.data.into();
-            let content = entry.conversion.convert_content(
-                &stored.oid,
-                content,
-                self.placeholders.as_ref(),
-                &charge_length,
-            )?;
-            size = content.len() as u64;
-            self.write_header(self.build_header(EntryType::Regular, mode, size)?, entry.path, None)?;
-            self.builder.get_mut().write_all(&content)?;
+        let (reader, mut size) = (self.reader, stored.header.size);
+        let (data, peak_size) = (reader.load_unstreamed_data(&stored)?, self.peak_size);
+        let input = &ConversionInput {
+            oid: &stored.oid,
+            read_content: &|visit_chunk| reader.visit_chunks(&stored, data.as_deref(), visit_chunk),
+            placeholders: self.placeholders,
+            // Both kinds of keyword have a buffer, which grows by doubling.
+            charge_length: &|length| reader.charge_bytes(peak_size.record_size(4 * length)),
+        };
+        let conversion = match size > MAX_CONVERTED_FILE_SIZE {
+            true => Conversion::default(),
+            false => entry.conversion.classify_content(input)?,
+        };
+        if conversion != Conversion::default() {
+            size = 0;
+            conversion.convert_content(input, &mut |chunk| {
+                size += chunk.len() as u64;
+                Ok(())
+            })?;
         }
+        self.write_header(self.build_header(EntryType::Regular, mode, size)?, entry.path, None)?;
+        conversion.convert_content(input, &mut |chunk| Ok(self.builder.get_mut().write_all(chunk)?))?;
         let padding = &[0; BLOCK_SIZE as usize][..(size.next_multiple_of(BLOCK_SIZE) - size) as usize];
         Ok(self.builder.get_mut().write_all(padding)?)
     }
@@ -157,13 +169,24 @@ impl<W: Write> TarWriter<'_, W> {
     ///
     /// `Builder::append_data` would truncate a long `path`, and fail if the result is empty or ends with `..`.
     fn write_header(&mut self, mut header: Header, path: &[u8], long_target: Option<&[u8]>) -> Result<()> {
-        let mut extensions = Vec::from_iter(long_target.map(|target| ("linkpath", target)));
+        let mut records = long_target.map_or(Vec::new(), |target| encode_pax_record("linkpath", target));
+        let unnamed_header = header.clone();
         if header.set_path(OsStr::from_bytes(path)).is_err() {
+            header = unnamed_header;
             header.set_path(PLACEHOLDER_PATH)?;
-            extensions.push(("path", path));
+            records.extend(encode_pax_record("path", path));
+        }
+        if !records.is_empty() {
+            self.write_pax_header(EntryType::XHeader, PAX_HEADER_PATH, &records)?;
         }
         header.set_cksum();
-        self.builder.append_pax_extensions(extensions)?;
         Ok(self.builder.append(&header, io::empty())?)
     }
+}
+
+fn encode_pax_record(key: &str, value: &[u8]) -> Vec<u8> {
+    let field = [b" ", key.as_bytes(), b"=", value, b"\n"].concat();
+    // The length of a record includes its own digits.
+    let add_digits = |length: usize| field.len() + length.ilog10() as usize + 1;
+    [add_digits(add_digits(field.len())).to_string().as_bytes(), &field].concat()
 }
