@@ -41,6 +41,9 @@ pub(crate) struct RevocationKey {
     /// The admin token that has issued this one or its service token, and whose revocation ends it too.
     #[serde(with = "refquorum_types::added_field")]
     pub admin_id: Option<u128>,
+    /// The key that has signed the token, or `None` from a node of a release up to 0.7.0.
+    #[serde(with = "refquorum_types::added_field")]
+    pub signing_key: Option<KeyFingerprint>,
 }
 
 impl Credential {
@@ -112,6 +115,7 @@ impl VerifiedToken {
             expires_at: self.expiry_unix_milliseconds.div_ceil(1000),
             issuer_id: self.issuer_id,
             admin_id: self.admin_id,
+            signing_key: Some(self.key),
         }
     }
 
@@ -142,6 +146,16 @@ impl NodeContext {
         self.is_token_revoked(key.id, key.expires_at)
             || key.issuer_id.is_some_and(is_revoked)
             || key.admin_id.is_some_and(has_entry)
+    }
+
+    /// Fails if this node's list has the token, or its keys lack that of the token. The node that has received the
+    /// request checks the expiry, and also the key while this node has loaded none.
+    pub(crate) fn check_forwarded_token(&self, token: Option<RevocationKey>) -> Result<()> {
+        let Some(token) = token else { return Ok(()) };
+        if let Some(key) = token.signing_key.filter(|_| !self.key_fingerprints.load().is_empty()) {
+            self.check_key(key)?;
+        }
+        if self.has_revocation(token) { Err(Error::RevokedToken) } else { Ok(()) }
     }
 
     /// Checks `credential` against this node's keys, cluster time and revocation list. After a read, that list is

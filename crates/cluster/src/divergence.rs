@@ -222,7 +222,9 @@ impl Rpc for ResolveDivergence {
         }
         service.send_corrections(repository, &sources, corrections).await;
         let report = match service.store_resolution(&handle, &sources, copies, writes, self.token).await {
-            Err(error) if matches!(error.downcast_ref(), Some(Error::RevokedToken)) => {
+            Err(error)
+                if matches!(error.downcast_ref(), Some(Error::RevokedToken | Error::InvalidToken(_))) =>
+            {
                 return Ok(Err(error.to_string()));
             }
             result => result?,

@@ -95,6 +95,7 @@ pub(crate) enum SwapOutcome {
     Unknown,
     /// The message of the refusal.
     LowDiskSpace(String),
+    /// The token is revoked, or its key is removed.
     Revoked,
     /// Refused by a replica that is behind another one.
     Lagging,
@@ -125,7 +126,7 @@ impl Rpc for AuthorizedSwap {
             return Ok(SwapOutcome::NotVoter);
         }
         let handle = replicas.open_replica(&swap.repository).await?;
-        let is_token_valid = move || token.is_none_or(|token| !context.has_revocation(token));
+        let is_token_valid = move || context.check_forwarded_token(token).is_ok();
         let latest_transaction = Arc::new(std::sync::Mutex::default());
         let request = UpdateRequest {
             is_exclusive: handle.get_registers().iterate_prefix(&format!("{}/", swap.name)).next().is_some(),
@@ -221,8 +222,8 @@ impl ReplicaHost {
         Err(self.context.build_no_quorum_error(NO_REPLICA_MESSAGE))
     }
 
-    /// Returns whether the register held the expected value. Fails if `credential` is revoked before the swap is
-    /// proposed. A request of several swaps continues after the expiry of its token.
+    /// Returns whether the register held the expected value. Fails if `credential` becomes invalid before the swap
+    /// is proposed.
     pub(crate) async fn swap_register(
         self: &Arc<Self>,
         credential: Credential,
@@ -241,11 +242,14 @@ impl ReplicaHost {
         let actor = self.context.build_actor(&credential);
         let request = AuthorizedSwap { swap, token: credential.get_revocation_key(), second_swap, actor };
         for node in self.list_coordinators_by_space(request.swap.repository.group) {
+            self.context.check_credential(credential)?;
             match self.call_node(node, request.clone()).await {
                 Ok(SwapOutcome::Swapped) => return Ok(true),
                 Ok(SwapOutcome::Stale) => return Ok(false),
                 Ok(SwapOutcome::NotVoter | SwapOutcome::Lagging) => {}
-                Ok(SwapOutcome::Revoked) => return Err(Error::RevokedToken),
+                Ok(SwapOutcome::Revoked) => {
+                    return self.context.check_credential(credential).and(Err(Error::RevokedToken));
+                }
                 Ok(SwapOutcome::Refused) => {
                     return Err(self.context.build_no_quorum_error(Error::describe_refused_update()));
                 }

@@ -74,6 +74,7 @@ impl Rpc for CheckToken {
             expires_at: self.expires_at,
             issuer_id: self.issuer_id,
             admin_id: self.admin_id,
+            signing_key: None,
         };
         match replicas.clone().renew_confirmation(replicas.open_voting_replica(&self.repository).await?).await
         {
@@ -166,20 +167,20 @@ impl ReplicaHost {
         self.read_registers(&handle, selectors, ReadOptions::WAITING, Vec::new()).await.map(drop)
     }
 
-    /// Fails if a revocation of the token was acknowledged before the call. It needs a majority for `repository`,
-    /// but no seat.
+    /// Fails if a revocation of the token was acknowledged before the call, or this node has removed its key. It needs a
+    /// majority for `repository`, but no seat.
     pub(crate) async fn check_token(
         self: &Arc<Self>,
         repository: RepositoryId,
         token: Option<RevocationKey>,
     ) -> Result<()> {
-        let Some(RevocationKey { id: token_id, expires_at, issuer_id, admin_id }) = token else {
+        let Some(RevocationKey { id: token_id, expires_at, issuer_id, admin_id, .. }) = token else {
             return Ok(());
         };
         let request = CheckToken { repository, token_id, expires_at, issuer_id, admin_id };
         match self.call_coordinator(request.repository.group, |_| request.clone()).await? {
             true => Err(Error::RevokedToken),
-            false => Ok(()),
+            false => self.context.check_forwarded_token(token),
         }
     }
 }
@@ -189,6 +190,29 @@ mod tests {
     use super::*;
     use crate::replica_host::register::SwapRegister;
     use crate::test_node::TestNode;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn proposes_no_swap_after_the_removal_of_the_key() {
+        let nodes = TestNode::start_cluster().await;
+        let (replicas, repository) = (&nodes[0].cluster.repositories.replicas, RepositoryId::SYSTEM);
+        let (name, new) = (RefName::from_trusted("test"), Some("value".into()));
+        let swap = SwapRegister { repository, name, expected: None, new, removes_descendants: false };
+        let credential = TestNode::issue_credential(&nodes);
+        // The called node still has the key, and passes the swap to another coordinator.
+        TestNode::issue_credential(&nodes[1..]);
+        replicas.revocations.announced_version.store(u64::MAX, Release);
+        *replicas.revocations.last_announcement.lock() =
+            Some((nodes[1].cluster.context.node_id, Timestamp::MAX));
+        replicas.revocations.get_confirmation(swap.repository.group).valid_until.store(0, Release);
+        let result = replicas.swap_register(credential, swap.clone()).await;
+        assert!(matches!(result, Err(Error::RevokedToken)), "result={result:?}");
+
+        let replicas = &nodes[1].cluster.repositories.replicas;
+        let check_result = replicas.check_token(RepositoryId::SYSTEM, credential.get_revocation_key()).await;
+        let results = (check_result, replicas.swap_register(credential, swap).await);
+        let is_rejected = matches!(results, (Err(Error::InvalidToken(_)), Err(Error::InvalidToken(_))));
+        assert!(is_rejected, "results={results:?}");
+    }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn moves_on_from_a_coordinator_that_cannot_adopt_a_revocation() {

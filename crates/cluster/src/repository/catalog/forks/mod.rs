@@ -189,10 +189,9 @@ impl Repositories {
         replicas.check_update_space(handle.id.group, RegisterChange::from_commands(&handle.id, &commands))?;
         context.require_expiry_date().await?;
         replicas.confirm_revocations(&handle).await.map_err(|error| context.build_no_quorum_error(error))?;
-        // Like other catalog operations, this continues after the expiry of its token.
-        let (actor, token) = (context.build_actor(&credential), credential.get_revocation_key());
-        let is_token_valid = move || token.is_none_or(|token| !context.has_revocation(token));
-        let authorization = Some(replicas.build_authorization(&handle, is_token_valid.clone()));
+        let actor = context.build_actor(&credential);
+        let is_token_valid = move || context.check_credential(credential).is_ok();
+        let authorization = Some(replicas.build_authorization(&handle, is_token_valid));
         let request = UpdateRequest { commands, actor, authorization, ..UpdateRequest::default() };
         match replicas.update_registers(&handle, request).await {
             UpdateOutcome::Committed => Ok(true),
@@ -201,7 +200,9 @@ impl Repositories {
             {
                 Ok(false)
             }
-            UpdateOutcome::Superseded if !is_token_valid() => Err(Error::RevokedToken),
+            UpdateOutcome::Superseded if let Err(error) = self.context.check_credential(credential) => {
+                Err(error)
+            }
             UpdateOutcome::Rejected(_) | UpdateOutcome::Superseded | UpdateOutcome::Refused => {
                 Err(self.context.build_no_quorum_error(Error::describe_refused_update()))
             }
