@@ -1,6 +1,7 @@
 //! Revokes tokens: commits them to a log of which every node keeps a durable copy. See `docs/revocations.md`.
 
 mod pending;
+mod quota;
 mod register;
 mod sequencer;
 mod transfer;
@@ -32,6 +33,7 @@ pub(super) struct RevocationTasks {
     copy_lock: tokio::sync::Mutex<()>,
     /// Notified when a request with an unknown outcome has been stored.
     stored_requests: tokio::sync::Notify,
+    quotas: parking_lot::Mutex<quota::RevocationQuotas>,
 }
 
 pub(super) fn add_routes(driver: &Arc<MembershipDriver>, router: &mut Router) {
@@ -67,7 +69,7 @@ impl RevocationListing {
 
 impl MembershipDriver {
     /// Revokes `tokens`. After a success, no node serves a new request with one. After an unknown outcome, call
-    /// [`Self::keep_revocation`]. With `is_restore`, the tokens are from an export, and the log accepts any number.
+    /// [`Self::keep_revocation`]. With `is_restore`, the tokens are from an export, and the list of version 6 accepts more.
     pub async fn revoke_tokens(
         self: &Arc<Self>,
         credential: Credential,
@@ -77,11 +79,21 @@ impl MembershipDriver {
         if let Some(version) = self.commit_list(credential, tokens, is_restore).await? {
             return self.wait_until_enforced(version).await;
         }
-        if !is_restore {
-            let log = self.context.membership.revocations.get_log();
-            tokens.iter().try_for_each(|(id, _)| log.check_capacity(*id))?;
-        }
         self.submit_revocation(RevocationRequest::new(credential, tokens)).await
+    }
+
+    /// Must precede the revocation of `token` by the service token `caller_id`. An admin token has no limit.
+    pub fn admit_revocation(&self, caller_id: u128, token: RevokedToken) -> Result<()> {
+        if self.context.membership.revocations.get_log().has_capacity(token.0) {
+            return Ok(());
+        }
+        let (node_count, now) = (self.context.require_map()?.nodes.len(), self.get_confirmed_unix_time());
+        self.revocations.quotas.lock().admit_token(caller_id, token, node_count, now).map_err(|quota| {
+            Error::InvalidRequest(format!(
+                "the revocation log is full, and this service token has added its quota of {quota} further entries \
+                 through this node; use an admin token, or rotate the token key"
+            ))
+        })
     }
 
     /// The result has each unexpired token whose revocation was acknowledged before the call.

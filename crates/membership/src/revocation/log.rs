@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{AgeObservation, EXPIRY_MARGIN_SECONDS, PruningBounds, RevokedToken};
 use crate::token_id::{correct_expiry_time, find_deadline};
-use crate::{MembershipError, Result};
 
 /// Applies separately to the entries with and without a deadline, because the latter may never be pruned.
 pub(super) const MAX_ENTRY_COUNT: usize = 4_000_000;
@@ -126,18 +125,13 @@ impl RevocationLog {
         self.expiry_times.range(start_id..).map(|(id, time)| (*id, *time))
     }
 
-    /// Fails if the token with `id` needs an entry in excess of `MAX_ENTRY_COUNT`.
-    pub fn check_capacity(&self, id: u128) -> Result<()> {
-        let (entry_count, kind) = match find_deadline(id) {
-            Some(_) => (self.deadline_count, "issued tokens"),
-            None => (self.count_entries() - self.deadline_count, "admin tokens and other ids"),
+    /// Returns false if the token with `id` needs an entry in excess of `MAX_ENTRY_COUNT`.
+    pub fn has_capacity(&self, id: u128) -> bool {
+        let entry_count = match find_deadline(id) {
+            Some(_) => self.deadline_count,
+            None => self.count_entries() - self.deadline_count,
         };
-        if entry_count < MAX_ENTRY_COUNT || self.expiry_times.contains_key(&id) {
-            return Ok(());
-        }
-        Err(MembershipError::Invalid(format!(
-            "{entry_count} {kind} are already revoked, and the limit is {MAX_ENTRY_COUNT}; rotate the token key instead"
-        )))
+        entry_count < MAX_ENTRY_COUNT || self.expiry_times.contains_key(&id)
     }
 
     /// Returns the successor of this log's last batch. `bounds` are those of other branches, and three clocks have

@@ -121,12 +121,12 @@ fn idle_time_before_a_token_is_issued_does_not_count_towards_its_deadline() {
 fn full_log_prunes_nothing_by_the_clocks_and_limits_each_kind_of_id_separately() {
     let mut log = RevocationLog::default();
     revoke_ids(&mut log, 1..MAX_ENTRY_COUNT as u128);
-    assert_eq!(log.check_capacity(0), Ok(()));
+    assert!(log.has_capacity(0));
     commit_batch(&mut log, &[(0, START_TIME)], 2 * START_TIME, STEP);
     assert_eq!(log.count_entries(), MAX_ENTRY_COUNT);
     assert!(!log.contains_token(u128::MAX, 1));
     let ids = [u128::MAX, 0, build_token_id(0, START_TIME, Some(1))];
-    assert_eq!(ids.map(|id| log.check_capacity(id).is_ok()), [false, true, true]);
+    assert_eq!(ids.map(|id| log.has_capacity(id)), [false, true, true]);
 }
 
 #[test]

@@ -212,11 +212,11 @@ struct RevocationRequest {
 pub(crate) async fn revoke_token(call: &Call<'_>) -> Result<Response> {
     let request: RevocationRequest = call.parse_json().await?;
     let is_restore = request.revocations.is_some();
-    call.server
-        .cluster
-        .membership
-        .revoke_tokens(call.credential, &parse_revocation(call, request)?, is_restore)
-        .await?;
+    let (membership, tokens) = (&call.server.cluster.membership, parse_revocation(call, request)?);
+    if !call.claims.is_admin() {
+        tokens.iter().try_for_each(|token| membership.admit_revocation(call.claims.get_id(), *token))?;
+    }
+    membership.revoke_tokens(call.credential, &tokens, is_restore).await?;
     Ok(build_empty_response())
 }
 
