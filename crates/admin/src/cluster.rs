@@ -40,7 +40,7 @@ pub enum ClusterCommand {
     Drain(NodeChange),
     /// Mark a node dead, and refill its seats without it
     Replace(NodeChange),
-    /// Let a draining or dead node hold seats again
+    /// Let a draining or dead node hold seats again, or a removed node join again
     Activate(NodeChange),
     /// Remove a node that holds no seat, once its successors vote
     Remove(NodeChange),

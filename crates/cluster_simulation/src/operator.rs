@@ -222,6 +222,9 @@ impl Simulation {
             if is_foreign || !members.contains(machine.name) {
                 machine.erase_files(Scope::WholeMachine);
             }
+            if !members.contains(machine.name) {
+                self.change_node(machine.name, NodeCommand::Activate).await;
+            }
         }
         for node in
             newest_status.iter().flat_map(|status| &status.nodes).filter(|node| node.state != "active")

@@ -233,7 +233,7 @@ impl State {
             }
             None if self.founding == Founding::Joined => {
                 tracing::warn!(
-                    "this node was removed from the cluster; erase its data directory to add it again"
+                    "this node was removed from the cluster; to add it again, erase its data directory and run `refquorum cluster activate`"
                 );
             }
             _ => {}

@@ -59,6 +59,12 @@ impl ClusterMap {
     /// Adds an active node without seats to an existing site.
     pub fn add_node(&self, description: NodeDescription, storage_id: u64) -> Result<Self, PlacementError> {
         let node = Node::from_description(description, storage_id)?;
+        if self.removed_nodes.contains(&node.id) {
+            return Err(PlacementError::InvalidNode {
+                name: node.name,
+                reason: "it was removed, and joins only after `refquorum cluster activate`",
+            });
+        }
         if !self.nodes.iter().any(|other| other.site == node.site) {
             return Err(PlacementError::UnknownSite { site: node.site });
         }
@@ -123,7 +129,13 @@ impl ClusterMap {
     }
 
     /// Reverses `drain_node` or `mark_node_dead`. The node stays the occupant of the seats that have not moved.
+    /// For a removed node, it permits `add_node`.
     pub fn activate_node(&self, node: NodeId) -> Result<Self, PlacementError> {
+        if self.removed_nodes.contains(&node) {
+            let mut map = self.create_next_version();
+            map.removed_nodes.remove(&node);
+            return Ok(map);
+        }
         self.set_node_state(node, NodeState::Active)
     }
 
@@ -145,6 +157,9 @@ impl ClusterMap {
         map.node_cells.remove(&node);
         map.withdrawal_counts.remove(&node);
         map.salvage_nodes.remove(&node);
+        if self.cluster_version >= ClusterVersion::V8 {
+            map.removed_nodes.insert(node);
+        }
         map.index_nodes()?;
         Ok(map)
     }

@@ -49,6 +49,8 @@ pub(crate) struct EncodedMap {
     returning_nodes: BTreeSet<NodeId>,
     #[serde(with = "refquorum_types::added_field")]
     replaced_nodes: BTreeSet<NodeId>,
+    #[serde(with = "refquorum_types::added_field")]
+    removed_nodes: BTreeSet<NodeId>,
     unknown_fields: UnknownFields,
 }
 
@@ -120,6 +122,7 @@ impl From<ClusterMap> for EncodedMap {
             node_cells: map.node_cells,
             returning_nodes: map.returning_nodes,
             replaced_nodes: map.replaced_nodes,
+            removed_nodes: map.removed_nodes,
             unknown_fields: map.unknown_fields,
         }
     }
@@ -194,6 +197,7 @@ impl TryFrom<EncodedMap> for ClusterMap {
         map.node_cells = encoded.node_cells;
         map.returning_nodes = encoded.returning_nodes;
         map.replaced_nodes = encoded.replaced_nodes;
+        map.removed_nodes = encoded.removed_nodes;
         map.unknown_fields = encoded.unknown_fields;
         Ok(map)
     }

@@ -127,6 +127,8 @@ pub struct ClusterMap {
     pub(crate) returning_nodes: BTreeSet<NodeId>,
     /// Those of `lost_nodes` that an operator has replaced. Their seats wait for no timeout.
     pub(crate) replaced_nodes: BTreeSet<NodeId>,
+    /// The nodes that an operator has removed since cluster version 8. None joins or is served until `activate_node`.
+    pub removed_nodes: BTreeSet<NodeId>,
     pub(crate) node_indexes: BTreeMap<NodeId, usize>,
     /// A node stores and forwards the map of a newer version unchanged.
     pub(crate) unknown_fields: UnknownFields,
@@ -160,6 +162,7 @@ impl ClusterMap {
             node_cells: BTreeMap::new(),
             returning_nodes: BTreeSet::new(),
             replaced_nodes: BTreeSet::new(),
+            removed_nodes: BTreeSet::new(),
             node_indexes,
             unknown_fields: UnknownFields::default(),
         };

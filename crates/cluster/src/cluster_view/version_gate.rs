@@ -102,6 +102,13 @@ fn is_state_exchange(request: &Request<Body>) -> bool {
     [FETCH_STATE_PATH, OFFER_STATE_PATH].contains(&request.uri().path())
 }
 
+/// Refuses a request before its execution. The caller sees [`RequestError::NotSent`].
+pub(crate) fn build_fenced_response(reason: String) -> Response<Body> {
+    let mut response = build_response(Err(reason.into()));
+    *response.status_mut() = StatusCode::UPGRADE_REQUIRED;
+    response
+}
+
 /// Also removes a header that a client has sent with a proxied request.
 fn set_tag(headers: &mut HeaderMap, tag: Option<Versions>) {
     match tag {
@@ -231,11 +238,7 @@ impl PeerHandler for GatedHandler {
             let tag = take_tag(request.headers_mut());
             let mut response = match gate.admit_request(caller, tag).await {
                 Ok(()) => inner.handle_request(caller, request).await,
-                Err(reason) => {
-                    let mut response = build_response(Err(reason.into()));
-                    *response.status_mut() = StatusCode::UPGRADE_REQUIRED;
-                    response
-                }
+                Err(reason) => build_fenced_response(reason),
             };
             let caller_versions = tag.unwrap_or_else(|| gate.peers.get_state(caller).versions);
             set_tag(response.headers_mut(), Some(gate.get_versions()).filter(|own| *own > caller_versions));

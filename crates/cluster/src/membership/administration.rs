@@ -19,7 +19,7 @@ pub enum NodeCommand {
     Drain,
     /// Marks the node dead, and refills its seats without it.
     Replace,
-    /// Reverses `Drain` or `Replace`.
+    /// Reverses `Drain` or `Replace`, or lets a removed node join again.
     Activate,
     /// Removes a node that holds no seat.
     Remove,
@@ -236,7 +236,10 @@ impl MembershipDriver {
         command: NodeCommand,
     ) -> Result<u64> {
         let edit = |map: &ClusterMap| {
-            let node = find_node(map, name)?;
+            let node = match NodeId::from_name(name) {
+                node if command == NodeCommand::Activate && map.removed_nodes.contains(&node) => node,
+                _ => find_node(map, name)?,
+            };
             Ok(Some(match command {
                 NodeCommand::Drain => map.drain_node(node)?,
                 NodeCommand::Replace => map.replace_node(node)?,

@@ -91,6 +91,18 @@ impl MembershipDriver {
             && self.list_peers().iter().any(|peer| NodeId::from_name(&peer.name) == caller)
     }
 
+    /// The certificate of a removed node stays valid, so only the map ends its access.
+    pub(crate) fn is_removed_node(&self, node: NodeId) -> bool {
+        self.context
+            .membership
+            .view
+            .load()
+            .state
+            .map
+            .as_ref()
+            .is_some_and(|map| map.removed_nodes.contains(&node))
+    }
+
     /// Makes this node's mark and its marks of the peers durable.
     pub(super) async fn sync_marks(
         self: &Arc<Self>,

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Cluster;
 use crate::cluster_view::health::HealthReport;
 use crate::cluster_view::relays::Connectivity;
+use crate::cluster_view::version_gate::{FETCH_STATE_PATH, build_fenced_response};
 use crate::encoding::{decode_value, encode_value};
 use crate::event_log::clock::Stamp;
 use crate::proxy::HOP_COUNT_HEADER;
@@ -43,6 +44,9 @@ pub(crate) struct PeerEndpoint(pub Arc<Cluster>);
 
 impl PeerHandler for PeerEndpoint {
     fn handle_frame(&self, sender: NodeId, header: Bytes, attachment: Bytes) {
+        if self.0.membership.is_removed_node(sender) {
+            return;
+        }
         match self.0.replicas.receive_frame(sender, &header, attachment) {
             Ok(()) => {}
             // The protocol tolerates the loss of any message.
@@ -73,6 +77,9 @@ impl PeerHandler for PeerEndpoint {
     }
 
     fn handle_heartbeat(&self, sender: NodeId, payload: Bytes) {
+        if self.0.membership.is_removed_node(sender) {
+            return;
+        }
         match decode_value::<Heartbeat>(&payload) {
             Ok(heartbeat) => {
                 self.0.membership.handle_report(sender, heartbeat.membership);
@@ -106,7 +113,15 @@ impl PeerHandler for PeerEndpoint {
         if cluster.membership.is_foreign_caller(caller) {
             return Box::pin(async { build_response(Err("the caller belongs to another cluster".into())) });
         }
-        match request.headers().contains_key(HOP_COUNT_HEADER) {
+        let is_proxied = request.headers().contains_key(HOP_COUNT_HEADER);
+        // The map tells the caller of its removal.
+        if cluster.membership.is_removed_node(caller)
+            && (is_proxied || request.uri().path() != FETCH_STATE_PATH)
+        {
+            let reason = "the calling node was removed, and joins only after `refquorum cluster activate`";
+            return Box::pin(async { build_fenced_response(reason.into()) });
+        }
+        match is_proxied {
             true => Box::pin(async move { cluster.proxy.serve_proxied_request(caller, request).await }),
             false => cluster.router.serve_request(caller, request),
         }

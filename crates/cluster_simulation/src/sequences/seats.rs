@@ -93,6 +93,23 @@ fn replaced_or_removed_node_does_not_return_with_its_damaged_disk() {
 }
 
 #[test]
+fn removed_node_joins_with_an_empty_disk_only_after_its_activation() {
+    run_sequence(&["east-3"], 2, async |simulation| {
+        simulation.get_machine("east-3").kill_process();
+        simulation.change_node_through("west-1", "east-3", NodeCommand::Replace).await;
+        simulation.wait_for_status("west-1", "the seats have moved", |status| status.is_settled).await?;
+        simulation.change_node_through("west-1", "east-3", NodeCommand::Remove).await;
+        simulation.erase_machines(&["east-3"]);
+        simulation.start_nodes(&["east-3"]);
+        sleep(REACTION_TIME).await;
+        let has_joined = |status: &ClusterStatus| status.nodes.iter().any(|node| node.name == "east-3");
+        assert!(!has_joined(&describe_cluster(simulation.get_machine("west-1")).await.unwrap()));
+        simulation.change_node_through("west-1", "east-3", NodeCommand::Activate).await;
+        simulation.wait_for_status("west-1", "the node has joined", has_joined).await.map(drop)
+    });
+}
+
+#[test]
 fn reinstalled_founders_wait_for_the_later_members() {
     const LATER_NAMES: [&str; 3] = ["east-3", "east-4", "west-3"];
     run_sequence(&LATER_NAMES, 2, async |simulation| {

@@ -184,7 +184,7 @@ pub(crate) fn check_stop(call: &Call<'_>) -> Result<Response> {
     Ok(build_json_response(StatusCode::OK, &report))
 }
 
-/// Let a draining or dead node hold seats again. Needs an admin token.
+/// Let a draining or dead node hold seats again, or a removed node join again. Needs an admin token.
 #[utoipa::path(post, path = "/cluster/nodes/{node}/activate", responses(
     (status = 200, description = "The seats move in the background", body = MapChange),
 ))]
