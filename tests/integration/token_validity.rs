@@ -403,7 +403,8 @@ fn bearer_token_alone_neither_recovers_nor_declares() {
 fn recovery_keeps_the_revocations_of_returning_nodes() {
     let cluster = TestCluster::start_private(SMALL_CLUSTER);
     let remote = cluster.create_remote();
-    let agent = remote.issue_token(&[], 3600);
+    // The recovery itself ends every other kind of token.
+    let agent = Remote { token: cluster.sign_admin_token(), ..cluster.open_remote(&remote.name) };
     remote.wait_until_converged(EAST_1);
     cluster.kill_nodes(&[WEST_2, FAR_1]);
     revoke_token(&cluster, EAST_1, &agent.token);

@@ -14,6 +14,14 @@ use crate::output::{Output, format_table};
 const WARNING: &str = "Acknowledged updates that none of the sources has are lost: refs can return to older values, \
     and created, deleted or renamed repositories to their earlier state. A group without a source restarts empty.";
 
+const REVOCATION_WARNING: &str = "Revocations may be lost too. After the \
+    recovery, replace the token key file as after a leak, and issue new tokens.";
+
+const ENDED_TOKENS_WARNING: &str = "The recovery ends all earlier repository and service tokens. A revoked admin token \
+    can be valid again until the key is replaced.";
+
+const REVIVED_TOKENS_WARNING: &str = "Any revoked token can be valid again until the key is replaced.";
+
 const UNREADABLE_WARNING: &str = "These values reach an object that is damaged on every source. Each ref returns to its \
     latest readable value or is deleted, and the objects that only the unreadable values reach are removed.";
 
@@ -58,6 +66,10 @@ struct RecoveryReport {
     groups: Vec<RecoveredGroup>,
     unreadable_refs: Vec<UnreadableRef>,
     related_refs: Vec<RelatedRef>,
+    /// A node of a release up to 0.7.0 does not say.
+    may_lose_revocations: Option<bool>,
+    #[serde(default)]
+    ends_issued_tokens: bool,
 }
 
 #[derive(Deserialize)]
@@ -114,8 +126,14 @@ pub(crate) fn recover_groups(client: &Client, output: Output, arguments: &Recove
     }
     // The sources verify every object of a damaged repository.
     let response: Value = client.call_api_with_timeout(Method::POST, "cluster/recover", &request, None)?;
-    let RecoveryReport { map_version, groups, unreadable_refs, related_refs } =
-        RecoveryReport::deserialize(&response)?;
+    let RecoveryReport {
+        map_version,
+        groups,
+        unreadable_refs,
+        related_refs,
+        may_lose_revocations,
+        ends_issued_tokens,
+    } = RecoveryReport::deserialize(&response)?;
     if groups.is_empty() {
         return output
             .print_result(&response, "every group has at least three intact replicas; nothing was changed");
@@ -162,6 +180,10 @@ pub(crate) fn recover_groups(client: &Client, output: Output, arguments: &Recove
         }
     }
     output.print_result(&response, format_args!("{table}\n\n{WARNING}"))?;
+    if may_lose_revocations != Some(false) {
+        let consequence = if ends_issued_tokens { ENDED_TOKENS_WARNING } else { REVIVED_TOKENS_WARNING };
+        eprintln!("\n{REVOCATION_WARNING} {consequence}\n");
+    }
     let Some(map_version) = map_version else {
         bail!(
             "nothing was changed; to restart {} groups, repeat the command with --accept-data-loss",

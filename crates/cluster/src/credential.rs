@@ -27,6 +27,9 @@ struct VerifiedToken {
     subject: Option<Subject>,
     #[serde(with = "refquorum_types::added_field")]
     admin_id: Option<u128>,
+    /// The `token_generation` of the map under which a node has issued the token, or `None` for an admin token.
+    #[serde(with = "refquorum_types::added_field")]
+    generation: Option<u64>,
 }
 
 /// Identifies a token in the revocation list.
@@ -57,6 +60,7 @@ impl Credential {
             issuer_id: None,
             subject: None,
             admin_id: None,
+            generation: None,
         }))
     }
 
@@ -70,6 +74,12 @@ impl Credential {
     #[must_use]
     pub fn with_admin(self, admin_id: Option<u128>) -> Self {
         Self(self.0.map(|token| VerifiedToken { admin_id, ..token }))
+    }
+
+    /// `generation` is the result of [`NodeContext::get_token_generation`] at the issue of the token. An admin token has none.
+    #[must_use]
+    pub fn with_generation(self, generation: Option<u64>) -> Self {
+        Self(self.0.map(|token| VerifiedToken { generation, ..token }))
     }
 
     #[must_use]
@@ -194,11 +204,28 @@ impl NodeContext {
     fn complete_check(&self, token: &VerifiedToken, expiry_result: Result<()>) -> Result<()> {
         self.membership.revocations.require_first_copy()?;
         self.check_key(token.key)?;
+        token.generation.map_or(Ok(()), |generation| self.check_generation(generation))?;
         match expiry_result {
             Ok(()) | Err(Error::NoQuorum(_)) if self.has_revocation(token.get_revocation_key()) => {
                 Err(Error::RevokedToken)
             }
             result => result,
+        }
+    }
+
+    /// Returns the generation of the latest recovery that has ended the issued tokens, or 0.
+    pub fn get_token_generation(&self) -> u64 {
+        self.membership.view.load().state.map.as_ref().map_or(0, |map| map.token_generation)
+    }
+
+    /// A node that has missed a recovery reaches no majority, so it can accept a later `generation`, but not reject it.
+    fn check_generation(&self, generation: u64) -> Result<()> {
+        if [0, generation].contains(&self.get_token_generation()) {
+            Ok(())
+        } else if generation == 0 || self.require_map()?.lineage.contains(&generation) || self.is_ready() {
+            Err(Error::InvalidToken("the token precedes a recovery that may have lost revocations".into()))
+        } else {
+            Err(self.build_no_quorum_error("the token follows a recovery that the map of this node lacks"))
         }
     }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use refquorum_placement::{ClusterMap, NodeState};
-use refquorum_types::{GroupId, NodeId, QUORUM_SIZE, RepositoryId};
+use refquorum_types::{ClusterVersion, GroupId, NodeId, QUORUM_SIZE, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use crate::sources::count_intact_seats;
@@ -202,6 +202,21 @@ impl RecoveryPlan {
         self.sources.contains_key(&SYSTEM_GROUP)
     }
 
+    /// An acknowledged revocation is on three voters of every group, so three intact replicas of any group include it.
+    pub fn may_lose_revocations(&self) -> bool {
+        let ClusterInventory { map, inventories, .. } = &self.cluster;
+        map.iterate_groups().all(|(group, _)| {
+            let holders = (inventories.iter())
+                .filter_map(|(node, inventory)| Some((*node, inventory.find_mergeable(map, group)?)));
+            count_intact_seats(map, group, &holders.collect()) < QUORUM_SIZE
+        })
+    }
+
+    /// Returns whether the recovery invalidates all earlier tokens except admin tokens.
+    pub fn ends_issued_tokens(&self) -> bool {
+        self.cluster.map.cluster_version >= ClusterVersion::V8 && self.may_lose_revocations()
+    }
+
     /// Returns a later version of `current` in which the groups start the random `generation`.
     ///
     /// The surviving map may be far older than one that only a lost disk holds. A version in the next range
@@ -225,6 +240,9 @@ impl RecoveryPlan {
             };
             map.salvage_nodes
                 .extend(current.list_members(group).into_iter().filter(|node| !is_complete(node)));
+        }
+        if self.ends_issued_tokens() {
+            map.token_generation = generation;
         }
         let mut version = map.version + 1;
         if self.bypasses_register() {

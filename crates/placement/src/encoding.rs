@@ -51,6 +51,8 @@ pub(crate) struct EncodedMap {
     replaced_nodes: BTreeSet<NodeId>,
     #[serde(with = "refquorum_types::added_field")]
     removed_nodes: BTreeSet<NodeId>,
+    #[serde(with = "refquorum_types::added_field")]
+    token_generation: u64,
     unknown_fields: UnknownFields,
 }
 
@@ -123,6 +125,7 @@ impl From<ClusterMap> for EncodedMap {
             returning_nodes: map.returning_nodes,
             replaced_nodes: map.replaced_nodes,
             removed_nodes: map.removed_nodes,
+            token_generation: map.token_generation,
             unknown_fields: map.unknown_fields,
         }
     }
@@ -198,6 +201,7 @@ impl TryFrom<EncodedMap> for ClusterMap {
         map.returning_nodes = encoded.returning_nodes;
         map.replaced_nodes = encoded.replaced_nodes;
         map.removed_nodes = encoded.removed_nodes;
+        map.token_generation = encoded.token_generation;
         map.unknown_fields = encoded.unknown_fields;
         Ok(map)
     }

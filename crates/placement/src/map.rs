@@ -129,6 +129,9 @@ pub struct ClusterMap {
     pub(crate) replaced_nodes: BTreeSet<NodeId>,
     /// The nodes that an operator has removed since cluster version 8. None joins or is served until `activate_node`.
     pub removed_nodes: BTreeSet<NodeId>,
+    /// The generation of the latest recovery that may have lost revocations since cluster version 8, or 0. If it is
+    /// set, an issued token is valid only with it.
+    pub token_generation: u64,
     pub(crate) node_indexes: BTreeMap<NodeId, usize>,
     /// A node stores and forwards the map of a newer version unchanged.
     pub(crate) unknown_fields: UnknownFields,
@@ -163,6 +166,7 @@ impl ClusterMap {
             returning_nodes: BTreeSet::new(),
             replaced_nodes: BTreeSet::new(),
             removed_nodes: BTreeSet::new(),
+            token_generation: 0,
             node_indexes,
             unknown_fields: UnknownFields::default(),
         };

@@ -23,6 +23,10 @@ pub struct RecoveryReport {
     pub groups: Vec<RecoveredGroup>,
     pub unreadable_refs: Vec<UnreadableRef>,
     pub related_refs: Vec<RelatedRef>,
+    /// No group has three intact replicas, so only a new token key ends every revoked token.
+    pub may_lose_revocations: bool,
+    /// The recovery invalidates all earlier tokens except admin tokens.
+    pub ends_issued_tokens: bool,
 }
 
 /// What the operator allows a recovery to do with the `related_refs` of its report.
@@ -125,8 +129,16 @@ impl MembershipDriver {
         if accepts_data_loss {
             choice.check_related_refs(&related_refs)?;
         }
-        if !accepts_data_loss || groups.is_empty() {
-            return Ok(RecoveryReport { map_version: None, groups, unreadable_refs, related_refs });
+        let report = RecoveryReport {
+            map_version: None,
+            groups,
+            unreadable_refs,
+            related_refs,
+            may_lose_revocations: plan.may_lose_revocations(),
+            ends_issued_tokens: plan.ends_issued_tokens(),
+        };
+        if !accepts_data_loss || report.groups.is_empty() {
+            return Ok(report);
         }
         let map_version = if plan.bypasses_register() {
             let map = Arc::new(plan.edit_map(&map, generation)?);
@@ -140,10 +152,10 @@ impl MembershipDriver {
             self.update_map(credential, |map| Ok(Some(plan.edit_map(map, generation)?))).await?
         };
         tracing::warn!(
-            group_count = groups.len(),
+            group_count = report.groups.len(),
             map_version,
             "recovering groups; acknowledged updates may be lost"
         );
-        Ok(RecoveryReport { map_version: Some(map_version), groups, unreadable_refs, related_refs })
+        Ok(RecoveryReport { map_version: Some(map_version), ..report })
     }
 }

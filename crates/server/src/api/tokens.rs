@@ -128,6 +128,7 @@ async fn build_claims(call: &Call<'_>, grant: Grant, ttl: Duration) -> Result<Cl
     let mut claims = call.claims.issue_claims(grant, ttl, now, |ttl| context.compute_token_deadline(ttl));
     // A token that has passed it on shows that the version is active, even if this node lags.
     claims.admin_id.take_if(|_| call.claims.is_admin() && !context.has_version(ClusterVersion::V8));
+    claims.generation = context.get_token_generation();
     Ok(claims)
 }
 

@@ -30,6 +30,9 @@ pub(crate) struct Claims {
     /// The admin token that has issued this one or its service token, and whose revocation ends it. Needs cluster version 8.
     #[serde(skip)]
     pub admin_id: Option<u128>,
+    /// The result of `NodeContext::get_token_generation` at the issue. A value other than 0 needs cluster version 8.
+    #[serde(skip)]
+    pub generation: u64,
     /// The key that has verified the token.
     #[serde(skip)]
     pub(super) verifying_key: KeyFingerprint,
@@ -74,7 +77,16 @@ impl Claims {
         let id =
             build_token_id(rand::random(), expiry_unix_milliseconds.div_ceil(1000), deadline).to_be_bytes();
         let (base_oid, extension, admin_id, verifying_key) = Default::default();
-        Self { id, expiry_unix_milliseconds, grant, base_oid, extension, admin_id, verifying_key }
+        Self {
+            id,
+            expiry_unix_milliseconds,
+            grant,
+            base_oid,
+            extension,
+            admin_id,
+            generation: 0,
+            verifying_key,
+        }
     }
 
     /// Like [`Self::new`], for a token that this one issues, and that ends with its revocation. If this is a service token,
@@ -114,6 +126,7 @@ impl Claims {
             .with_subject(self.extension.subject)
             .with_issuer(self.extension.issuer_id)
             .with_admin(self.admin_id)
+            .with_generation((!self.is_admin()).then_some(self.generation))
     }
 
     pub fn get_repository_name(&self) -> Option<&RepositoryName> {

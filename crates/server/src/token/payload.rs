@@ -1,15 +1,20 @@
-//! The bytes of a token's claims: those of the first release, and then a `base_oid`, an [`Extension`], that with an `admin_id`, or nothing.
-//! A node rejects a token with bytes that it does not know.
+//! The bytes of a token's claims: those of the first release, and then a `base_oid`, an [`Extension`], that with an `admin_id`,
+//! both with a `generation`, or nothing. A node rejects a token with bytes that it does not know.
 
 use super::claims::{Claims, Extension};
 
 /// No encoded `ObjectId` starts with this byte, so version 6 cannot mistake an extension for a `base_oid`.
 const EXTENSION_TAG: u8 = 7;
 const ADMIN_ID_TAG: u8 = 8;
+const GENERATION_TAG: u8 = 9;
 
 pub(super) fn encode_claims(claims: &Claims) -> Vec<u8> {
     let mut payload = Vec::new();
     match (&claims.base_oid, claims.admin_id) {
+        (base_oid, admin_id) if claims.generation != 0 => {
+            let fields = (claims, GENERATION_TAG, base_oid, &claims.extension, admin_id, claims.generation);
+            postcard::to_extend(&fields, &mut payload)
+        }
         (base_oid, Some(admin_id)) => {
             postcard::to_extend(&(claims, ADMIN_ID_TAG, base_oid, &claims.extension, admin_id), &mut payload)
         }
@@ -34,6 +39,10 @@ pub(super) fn decode_claims(payload: &[u8]) -> Option<Claims> {
             let (base_oid, extension, admin_id) = postcard::from_bytes_exact(rest).ok()?;
             (claims.base_oid, claims.extension, claims.admin_id) = (base_oid, extension, Some(admin_id));
         }
+        [GENERATION_TAG, rest @ ..] => {
+            (claims.base_oid, claims.extension, claims.admin_id, claims.generation) =
+                postcard::from_bytes_exact(rest).ok()?;
+        }
         _ => claims.base_oid = Some(postcard::from_bytes_exact(rest).ok()?),
     }
     Some(claims)
@@ -50,9 +59,10 @@ mod tests {
 
     #[test]
     fn encodes_an_admin_id_so_that_version_7_rejects_it() {
-        for base_oid in [None, Some(ObjectId::from([7; 20]))] {
+        let base_oids = [None, Some(ObjectId::from([7; 20]))];
+        for (base_oid, generation) in base_oids.into_iter().flat_map(|oid| [(oid, 0), (oid, u64::MAX)]) {
             let mut claims = Claims::new(Grant::Admin, Duration::MAX, SystemTime::now(), None);
-            (claims.base_oid, claims.admin_id) = (base_oid, Some(u128::MAX));
+            (claims.base_oid, claims.admin_id, claims.generation) = (base_oid, Some(u128::MAX), generation);
             let payload = encode_claims(&claims);
             let (_, rest) = postcard::take_from_bytes::<Claims>(&payload).unwrap();
             assert!(rest[0] != EXTENSION_TAG && postcard::from_bytes_exact::<ObjectId>(rest).is_err());
