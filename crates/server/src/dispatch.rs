@@ -7,7 +7,7 @@ use bytes::Bytes;
 use http::header::AUTHORIZATION;
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Request, StatusCode};
-use refquorum_cluster::Error as ClusterError;
+use refquorum_cluster::{Error as ClusterError, detect_repetition};
 use refquorum_git::upload_pack::ProtocolVersion;
 use refquorum_transport::Body;
 use refquorum_types::RepositoryName;
@@ -18,7 +18,7 @@ use crate::api::{
     archive, audit, cluster, commits, comparison, contents, divergences, events, files, load, log, openapi,
     ref_lookups, refs, repositories, tokens, trees,
 };
-use crate::audit_log::{annotate_request, start_audit_record};
+use crate::audit_log::{NoEffect, annotate_request, start_audit_record};
 use crate::body::RequestBody;
 use crate::call::{
     Call, MAX_ATTEMPT_COUNT, Origin, REQUEST_ID_HEADER, RequestId, confirm_answer, get_protocol_version,
@@ -217,7 +217,14 @@ async fn serve_call(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryNa
                 serve_repository_route(call, name, route, is_read, std::mem::take(&mut is_first_attempt))
                     .await
             }
-            (Route::Admin(route), _) => Box::pin(serve_admin_route(call, route)).await,
+            (Route::Admin(route), _) => {
+                let (result, is_repetition) =
+                    detect_repetition(Box::pin(serve_admin_route(call, route))).await;
+                if is_repetition && result.is_ok() {
+                    annotate_request(call.head, |entry| entry.no_effect = Some(NoEffect::Repetition));
+                }
+                result
+            }
             _ => unreachable!("the other routes have returned"),
         };
         match result {

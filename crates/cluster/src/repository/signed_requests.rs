@@ -97,7 +97,10 @@ impl Repositories {
             .filter(|(node, response)| response.is_ok() && members.contains(node));
         let is_stored = holders.count() >= QUORUM_SIZE || responses.iter().all(Result::is_ok);
         let result = match earlier {
-            Some(SignedReceipt::Finished(body)) => Ok(body),
+            Some(SignedReceipt::Finished(body)) => {
+                crate::repetition::record_repetition();
+                Ok(body)
+            }
             Some(SignedReceipt::Started(_)) => {
                 let message =
                     "an earlier request with this signature has no result; see `refquorum cluster status`";

@@ -22,6 +22,7 @@ use super::json_object::JsonObject;
 use super::refs::{apply_transaction, apply_transaction_once};
 use super::revisions::{pin_all_objects, pin_object};
 use super::{parse_oid_field, parse_ref_name, quote_input};
+use crate::audit_log::{NoEffect, annotate_request};
 use crate::call::Call;
 use crate::error::{Error, Result};
 use crate::idempotency::check_key;
@@ -175,6 +176,7 @@ pub(crate) async fn create_commit(call: &Call<'_>, repository: &Repository) -> R
     let digest = request.idempotency_key.is_some().then(|| RequestDigest::from_bytes(&serialize_request()));
     // Duplicates by the header are also duplicates by the field, if they have it.
     let digest = digest.or(call.compute_write_digest(repository).await?);
+    let old_oid = parse_oid_field(repository.get_object_format(), "old_oid", request.old_oid.as_deref())?;
     let (status, oid, tree) = match apply_request(call, repository, &name, request, digest).await {
         Ok(answer) => answer,
         Err(error @ Error::Cluster(ClusterError::OutcomeUnknown(_))) => return Err(error),
@@ -195,6 +197,13 @@ pub(crate) async fn create_commit(call: &Call<'_>, repository: &Repository) -> R
             _ => return Err(error),
         },
     };
+    if status == StatusCode::OK {
+        // The commit that this attempt has built was never stored.
+        annotate_request(call.head, |entry| {
+            entry.no_effect = Some(NoEffect::Repetition);
+            entry.set_update(&name, old_oid, oid);
+        });
+    }
     Ok(build_json_response(status, &CreatedCommit { oid: oid.to_string(), tree: tree.to_string() }))
 }
 

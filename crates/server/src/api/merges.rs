@@ -1,14 +1,14 @@
 //! Lands a stored commit on a branch.
 
 use http::StatusCode;
-use refquorum_cluster::{LandingRequest, LandingResult, RefError, RefUpdate, Repository, RequestDigest};
+use refquorum_cluster::{LandingRequest, LandingResult, RefError, Repository, RequestDigest};
 use refquorum_git::merge::{Change, LandingMethod};
 use refquorum_types::{ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{parse_oid_field, parse_ref_name};
-use crate::audit_log::annotate_request;
+use crate::audit_log::{NoEffect, annotate_request};
 use crate::call::Call;
 use crate::error::{Error, Result};
 use crate::idempotency::check_key;
@@ -135,18 +135,18 @@ pub(crate) async fn create_merge(call: &Call<'_>, repository: &Repository) -> Re
     let source = parse_field("source_oid", Some(&request.source_oid))?.expect("the value is present");
     let old_oid = parse_field("old_oid", request.old_oid.as_deref())?;
     let change = Change { is_dry_run, ..build_change(source, request.method.as_deref(), request.message)? };
-    let record_update = |old_oid, new_oid| {
-        annotate_request(call.head, |entry| {
-            entry.set_ref_updates(&[RefUpdate { name: target.clone(), old_oid, new_oid: Some(new_oid) }])
-        });
-    };
-    record_update(old_oid, source);
+    annotate_request(call.head, |entry| {
+        entry.no_effect = is_dry_run.then_some(NoEffect::DryRun);
+        entry.set_update(&target, old_oid, source);
+    });
     repository.check_current()?;
     let request = LandingRequest { target: target.clone(), change, old_oid, key_digest };
     let result =
         call.server.cluster.landings.land_change(repository, call.build_writer(), request, None).await?;
     let (old_oid, oid, skipped_oids) = convert_result(&target, result)?;
-    record_update(old_oid.or(Some(oid)), oid);
+    if !is_dry_run {
+        annotate_request(call.head, |entry| entry.set_landing_result(&target, old_oid, oid));
+    }
     let status = if old_oid.is_some() { StatusCode::CREATED } else { StatusCode::OK };
     let skipped_oids = skipped_oids.iter().map(ObjectId::to_string).collect();
     Ok(build_json_response(status, &LandedChange { oid: oid.to_string(), skipped_oids }))

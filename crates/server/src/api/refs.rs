@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 
 use super::json_object::JsonObject;
 use super::{parse_oid_field, parse_ref_name};
-use crate::audit_log::annotate_request;
+use crate::audit_log::{NoEffect, annotate_request};
 use crate::call::{Call, decode_component};
 use crate::error::{Error, Result};
 use crate::listing::{LineFormat, ListingWriter, encode_json_ref};
@@ -225,7 +225,10 @@ pub(super) async fn apply_transaction_once(
     annotate_request(call.head, |entry| entry.set_ref_updates(updates));
     match repository.update_refs_once(&call.build_writer(), updates, commit, digest).await? {
         Ok(None) => Ok(None),
-        Ok(receipt) => call.confirm_expiry().await.map(|()| receipt),
+        Ok(receipt) => {
+            annotate_request(call.head, |entry| entry.no_effect = Some(NoEffect::Repetition));
+            call.confirm_expiry().await.map(|()| receipt)
+        }
         Err((index, error)) => Err(Error::from_ref_error(&updates[index].name, &error)),
     }
 }

@@ -6,7 +6,7 @@ use http::StatusCode;
 use http::request::Parts;
 use refquorum_cluster::RefUpdate;
 use refquorum_git::receive_pack::Command;
-use refquorum_types::{ObjectId, Subject};
+use refquorum_types::{ObjectId, RefName, Subject};
 use serde::{Serialize, Serializer};
 use serde_json::Value;
 
@@ -35,6 +35,17 @@ enum Outcome {
     Refused,
     #[default]
     Unknown,
+}
+
+/// Why a request has written nothing, even if it is acknowledged.
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum NoEffect {
+    /// The response is from the receipt of an earlier request.
+    Repetition,
+    DryRun,
+    /// The branch had the change, because of an earlier request or by its content.
+    AlreadyLanded,
 }
 
 struct TokenId(u128);
@@ -75,6 +86,8 @@ pub(crate) struct AuditEntry {
     #[serde(skip_serializing_if = "Option::is_none")]
     issuer_id: Option<TokenId>,
     outcome: Outcome,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub no_effect: Option<NoEffect>,
     status: Option<u16>,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
@@ -163,6 +176,18 @@ impl AuditEntry {
         self.set_updates(
             updates.iter().map(|update| (update.name.as_str().as_bytes(), [update.old_oid, update.new_oid])),
         );
+    }
+
+    /// `old_oid` is the tip that the landing has replaced, or `None` if `target` had the change as `new_oid`.
+    pub fn set_landing_result(&mut self, target: &RefName, old_oid: Option<ObjectId>, new_oid: ObjectId) {
+        if old_oid.is_none() {
+            self.no_effect.get_or_insert(NoEffect::AlreadyLanded);
+        }
+        self.set_update(target, old_oid.or(Some(new_oid)), new_oid);
+    }
+
+    pub fn set_update(&mut self, name: &RefName, old_oid: Option<ObjectId>, new_oid: ObjectId) {
+        self.set_updates(std::iter::once((name.as_str().as_bytes(), [old_oid, Some(new_oid)])));
     }
 
     pub fn set_push_commands(&mut self, commands: &[Command]) {

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use refquorum_types::ClusterVersion;
 
 use self::entry::AuditEntry;
+pub(crate) use self::entry::NoEffect;
 use crate::call::RequestId;
 use crate::log_output::STANDARD_ERROR;
 use crate::route::Route;

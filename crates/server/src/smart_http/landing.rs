@@ -8,6 +8,7 @@ use refquorum_types::RefName;
 
 use super::upload::Upload;
 use crate::api::merges::{build_change, convert_result};
+use crate::audit_log::annotate_request;
 use crate::call::Call;
 use crate::error::{Error, Result};
 use crate::listing::LAND_PREFIX;
@@ -95,6 +96,9 @@ pub(super) async fn land_push(
     };
     let target = RefName::parse_bytes(&[b"refs/heads/", &command.name[LAND_PREFIX.len()..]].concat())
         .map_err(|error| Error::from_invalid(format_args!("invalid ref name: {}", error.reason)))?;
+    if let Some(source) = command.new_oid {
+        annotate_request(call.head, |entry| entry.set_update(&target, None, source));
+    }
     call.claims.check_land(&target)?;
     let source = command
         .new_oid
@@ -106,6 +110,7 @@ pub(super) async fn land_push(
     let (landings, pack) = (&call.server.cluster.landings, Some(upload.take_pack(call.server).await?.0));
     let (old_oid, new_oid, skipped_oids) =
         convert_result(&target, landings.land_change(repository, call.build_writer(), landing, pack).await?)?;
+    annotate_request(call.head, |entry| entry.set_landing_result(&target, old_oid, new_oid));
 
     let mut output = Vec::new();
     if request.capabilities.side_band {

@@ -172,6 +172,7 @@ impl Repositories {
                 if let Some(receipt) = request.build_receipt(name)
                     && let ReceiptState::Committed(result) = self.read_receipt_of_name(&receipt).await?
                 {
+                    crate::repetition::record_repetition();
                     return Ok(result.into());
                 }
                 let live = self.resolve_name(name).await?.filter(|resolution| resolution.is_valid());

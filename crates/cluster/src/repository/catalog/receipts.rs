@@ -268,7 +268,10 @@ impl Repositories {
                     }
                 }
                 ReceiptState::Rejected(rejection) => return Err(rejection.into()),
-                ReceiptState::Committed(result) => return Ok(Some(result)),
+                ReceiptState::Committed(result) => {
+                    crate::repetition::record_repetition();
+                    return Ok(Some(result));
+                }
             }
         }
         Err(build_contention_error(name))

@@ -96,7 +96,10 @@ impl Repositories {
                 (result, _) => return result,
             };
             match self.read_receipt_of_name(&receipt).await? {
-                ReceiptState::Committed(result) => return Ok(result.into()),
+                ReceiptState::Committed(result) => {
+                    crate::repetition::record_repetition();
+                    return Ok(result.into());
+                }
                 ReceiptState::Rejected(earlier_rejection) => return Err(earlier_rejection.into()),
                 ReceiptState::ProposedRejection(bytes) if proposal.as_ref() == Some(&bytes) => {
                     let new = StoredRejection::Final(rejection.clone()).encode_register();
