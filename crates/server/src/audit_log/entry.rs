@@ -15,7 +15,7 @@ use crate::call::{INVALID_JSON_PREFIX, RequestId, decode_component};
 use crate::error::{Error, Result};
 use crate::log_output::Priority;
 use crate::response::Response;
-use crate::route::{AdminRoute, Route};
+use crate::route::{AdminRoute, RepositoryRoute, Route};
 use crate::token::Claims;
 
 /// These limits keep a line below the 48 KiB at which journald splits it.
@@ -73,6 +73,9 @@ pub(crate) struct AuditEntry {
     /// The status of a push precedes its outcome.
     #[serde(skip)]
     is_push: bool,
+    /// Git sends no push after a failed advertisement, so that stands for it.
+    #[serde(skip)]
+    is_advertisement: bool,
     #[serde(skip)]
     is_administrative: bool,
     message: &'static str,
@@ -137,10 +140,15 @@ fn find_repository_name(route: Route<'_>) -> Option<&str> {
     }
 }
 
+pub(super) fn is_push_advertisement(route: Route<'_>) -> bool {
+    matches!(route, Route::Repository(_, RepositoryRoute::PushDiscovery))
+}
+
 impl AuditEntry {
     pub(super) fn new(route: Route<'_>, head: &Parts, request_id: RequestId) -> Self {
         Self {
             is_push: matches!(route, Route::Push(_)),
+            is_advertisement: is_push_advertisement(route),
             is_administrative: matches!(route, Route::Admin(_)),
             message: "audit",
             request_id: request_id.as_str().into(),
@@ -247,6 +255,11 @@ impl AuditEntry {
         if !self.may_have_effect() {
             self.body = None;
         }
+    }
+
+    /// Git requests each advertisement without a token first.
+    pub(super) fn needs_line(&self) -> bool {
+        !self.is_omitted && (!self.is_advertisement || (self.token_id.is_some() && self.status >= Some(400)))
     }
 
     fn may_have_effect(&self) -> bool {

@@ -12,8 +12,8 @@ use http::request::Parts;
 use parking_lot::Mutex;
 use refquorum_types::ClusterVersion;
 
-use self::entry::AuditEntry;
 pub(crate) use self::entry::NoEffect;
+use self::entry::{AuditEntry, is_push_advertisement};
 use crate::call::RequestId;
 use crate::log_output::STANDARD_ERROR;
 use crate::route::Route;
@@ -28,7 +28,7 @@ impl Drop for AuditRecord {
     fn drop(&mut self) {
         let entry = self.entry.get_mut();
         // A prepared node may serve requests of version 7 before it learns of the activation.
-        if !entry.is_omitted && self.server.cluster.context.has_prepared_version(ClusterVersion::V7) {
+        if entry.needs_line() && self.server.cluster.context.has_prepared_version(ClusterVersion::V7) {
             STANDARD_ERROR.enqueue_line(&entry.encode_line(), entry.get_priority());
         }
     }
@@ -42,7 +42,8 @@ pub(crate) fn start_audit_record(
     request_id: RequestId,
 ) -> Option<Arc<AuditRecord>> {
     (matches!(route, Route::Admin(route) if route != crate::route::AdminRoute::ReadEvents)
-        || route.is_write())
+        || route.is_write()
+        || is_push_advertisement(route))
     .then(|| {
         Arc::new(AuditRecord {
             server: server.clone(),
