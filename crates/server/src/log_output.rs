@@ -20,6 +20,7 @@ use rustix::io::Errno;
 /// A writable pipe or socket takes `PIPE_BUF` bytes without blocking.
 const MAX_WRITE_SIZE: usize = 4096;
 const MAX_QUEUE_SIZE: usize = 16 << 20;
+const MAX_UNAUTHENTICATED_SIZE: usize = 1 << 20;
 const WRITE_INTERVAL: Duration = Duration::from_millis(20);
 const THREAD_NAME: &str = "log-output";
 /// How long a diagnostic line waits for the thread of the log. No later one waits until the queue has been empty.
@@ -32,7 +33,9 @@ pub(crate) static STANDARD_ERROR: LazyLock<LogOutput<Stderr>> =
 
 #[derive(Clone, Copy)]
 pub(crate) enum Priority {
-    /// The line is dropped once the queue is half full.
+    /// The line is dropped once the queue exceeds `MAX_UNAUTHENTICATED_SIZE`.
+    Unauthenticated,
+    /// The line is dropped once the queue exceeds that by half of `MAX_QUEUE_SIZE`.
     Low,
     High,
 }
@@ -68,7 +71,8 @@ impl<F: AsFd> LogOutput<F> {
     /// Makes no system call. `line` ends with a newline.
     pub fn enqueue_line(&self, line: &[u8], priority: Priority) {
         let max_size = match priority {
-            Priority::Low => MAX_QUEUE_SIZE / 2,
+            Priority::Unauthenticated => MAX_UNAUTHENTICATED_SIZE,
+            Priority::Low => MAX_UNAUTHENTICATED_SIZE + MAX_QUEUE_SIZE / 2,
             Priority::High => MAX_QUEUE_SIZE,
         };
         let mut queue = self.queue.lock();
@@ -265,6 +269,15 @@ mod tests {
         });
         assert!(output.write_next_batch() && !output.queue.lock().is_stalled);
         assert_eq!(std::fs::read_to_string(file.path()).unwrap(), "line\n".repeat(1000));
+    }
+
+    #[test]
+    fn lines_without_a_valid_token_leave_half_of_the_queue_to_the_others() {
+        let (output, line) = (LogOutput::new(io::pipe().unwrap().1), [b'\n'; 1024]);
+        (0..MAX_QUEUE_SIZE / line.len()).for_each(|_| output.enqueue_line(&line, Priority::Unauthenticated));
+        let dropped_count = output.dropped_lines.get();
+        (0..MAX_QUEUE_SIZE / 2 / line.len()).for_each(|_| output.enqueue_line(&line, Priority::Low));
+        assert_eq!(output.dropped_lines.get(), dropped_count);
     }
 
     #[test]

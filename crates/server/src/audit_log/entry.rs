@@ -1,6 +1,7 @@
 //! The fields of an audit line.
 
-use std::time::SystemTime;
+use std::num::NonZeroU64;
+use std::time::{Instant, SystemTime};
 
 use http::StatusCode;
 use http::request::Parts;
@@ -11,6 +12,7 @@ use serde::{Serialize, Serializer};
 use serde_json::Value;
 
 use super::json::encode_json_line;
+use super::rate_limit::{SIGNED_LIMIT, UNSIGNED_LIMIT};
 use crate::call::{INVALID_JSON_PREFIX, RequestId, decode_component};
 use crate::error::{Error, Result};
 use crate::log_output::Priority;
@@ -102,6 +104,8 @@ pub(crate) struct AuditEntry {
     target_token_id: Option<TokenId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     body: Option<Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    omitted_line_count: Option<NonZeroU64>,
 }
 
 /// Has the form of the other lines under `log_format = "json"`.
@@ -266,9 +270,26 @@ impl AuditEntry {
         matches!(self.outcome, Outcome::Acknowledged | Outcome::Unknown)
     }
 
-    /// Neither pushes nor requests without a valid token can displace the line of an administrative change.
+    /// Such a request has had no effect.
+    fn is_unauthenticated(&self) -> bool {
+        self.token_id.is_none() || self.status == Some(StatusCode::UNAUTHORIZED.as_u16())
+    }
+
+    /// Returns false if the line exceeds the limit of the requests without a valid token.
+    pub(super) fn apply_rate_limit(&mut self) -> bool {
+        if !self.is_unauthenticated() {
+            return true;
+        }
+        let limit = if self.token_id.is_some() { &SIGNED_LIMIT } else { &UNSIGNED_LIMIT };
+        let omitted_count = limit.admit_line(Instant::now());
+        self.omitted_line_count = omitted_count.and_then(NonZeroU64::new);
+        omitted_count.is_some()
+    }
+
+    /// Requests without a valid token can displace no other line, and pushes not that of an administrative change.
     pub(super) fn get_priority(&self) -> Priority {
         match self.is_administrative && self.may_have_effect() && self.method != "GET" {
+            _ if self.is_unauthenticated() => Priority::Unauthenticated,
             true => Priority::High,
             false => Priority::Low,
         }

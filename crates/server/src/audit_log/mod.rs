@@ -5,6 +5,7 @@
 
 mod entry;
 mod json;
+mod rate_limit;
 
 use std::sync::Arc;
 
@@ -28,7 +29,10 @@ impl Drop for AuditRecord {
     fn drop(&mut self) {
         let entry = self.entry.get_mut();
         // A prepared node may serve requests of version 7 before it learns of the activation.
-        if entry.needs_line() && self.server.cluster.context.has_prepared_version(ClusterVersion::V7) {
+        if entry.needs_line()
+            && self.server.cluster.context.has_prepared_version(ClusterVersion::V7)
+            && entry.apply_rate_limit()
+        {
             STANDARD_ERROR.enqueue_line(&entry.encode_line(), entry.get_priority());
         }
     }
