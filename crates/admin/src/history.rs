@@ -24,7 +24,7 @@ pub struct HistoryArguments {
     /// Print at most this many changes [default: all]
     #[arg(long, value_name = "COUNT")]
     limit: Option<NonZeroUsize>,
-    /// Append the id and the subject of the token to each line. The JSON output always has them
+    /// Append the id and the subject of the token to each line, and list those of a batch of landings below it. The JSON output always has them
     #[arg(long)]
     show_tokens: bool,
 }
@@ -35,6 +35,15 @@ pub(crate) struct Change {
     new_oid: Option<String>,
     unix_milliseconds: u64,
     token_id: Option<String>,
+    subject: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    landings: Vec<BatchLanding>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct BatchLanding {
+    oid: String,
+    token_id: String,
     subject: Option<String>,
 }
 
@@ -72,7 +81,13 @@ pub(crate) fn print_history(client: &Client, output: Output, arguments: &History
         let [old_oid, new_oid, token_id, subject] =
             [&change.old_oid, &change.new_oid, &change.token_id, &change.subject]
                 .map(|text| text.as_deref().unwrap_or("-"));
-        let suffix = if arguments.show_tokens { format!(" {token_id} {subject}") } else { String::new() };
+        let mut suffix = String::new();
+        if arguments.show_tokens {
+            suffix = format!(" {token_id} {subject}");
+            for BatchLanding { oid, token_id, subject } in &change.landings {
+                suffix += &format!("\n  {oid} {token_id} {}", subject.as_deref().unwrap_or("-"));
+            }
+        }
         output.print_result(change, format_args!("{time} {old_oid} {new_oid}{suffix}"))
     })
 }

@@ -145,7 +145,7 @@ impl NodeContext {
     pub fn build_actor(&self, credential: &Credential) -> Option<Arc<Actor>> {
         let token = credential.0.as_ref().filter(|_| self.has_version(ClusterVersion::V7))?;
         let subject = token.subject.as_ref().map(|subject| subject.as_str().into());
-        Some(Arc::new(Actor { token_id: token.id, subject }))
+        Some(Arc::new(Actor::from_token(token.id, subject)))
     }
 
     /// Returns whether this node's list has the token or one of its issuers. After a read, that list is current.

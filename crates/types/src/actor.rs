@@ -3,6 +3,8 @@
 use arrayvec::ArrayString;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::ObjectId;
+
 const MAX_SUBJECT_LENGTH: usize = 128;
 
 /// The token of a write. It holds no secret.
@@ -10,9 +12,35 @@ const MAX_SUBJECT_LENGTH: usize = 128;
 pub struct Actor {
     pub token_id: [u8; 16],
     pub subject: Option<Box<str>>,
+    /// For a batch of landings by several tokens, the tip after each change and its token, oldest first. The other
+    /// fields are then empty. Requires cluster version 8.
+    #[serde(with = "crate::added_field")]
+    pub landings: Vec<LandingActor>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LandingActor {
+    pub oid: ObjectId,
+    pub token_id: [u8; 16],
+    pub subject: Option<Box<str>>,
 }
 
 impl Actor {
+    pub fn from_token(token_id: [u8; 16], subject: Option<Box<str>>) -> Self {
+        Self { token_id, subject, landings: Vec::new() }
+    }
+
+    pub fn from_landings(landings: Vec<LandingActor>) -> Self {
+        Self { token_id: [0; 16], subject: None, landings }
+    }
+
+    /// Returns `None` for a batch of several tokens.
+    pub fn format_token_id(&self) -> Option<String> {
+        self.landings.is_empty().then(|| format!("{:032x}", u128::from_be_bytes(self.token_id)))
+    }
+}
+
+impl LandingActor {
     pub fn format_token_id(&self) -> String {
         format!("{:032x}", u128::from_be_bytes(self.token_id))
     }

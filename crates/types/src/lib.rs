@@ -8,7 +8,7 @@ mod ref_name;
 mod ref_pattern;
 mod repository;
 
-pub use actor::{Actor, InvalidSubject, Subject};
+pub use actor::{Actor, InvalidSubject, LandingActor, Subject};
 pub use cluster_version::ClusterVersion;
 pub use encoding::added_field;
 pub use gix_hash::ObjectId;

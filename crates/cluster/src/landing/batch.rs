@@ -1,11 +1,12 @@
 //! Applies queued changes to the current tip of their branch, and commits them with one transaction.
 
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use refquorum_git::merge::{AncestorCache, AppliedChange, BatchBuilder, MergeError};
 use refquorum_git::{Error as GitError, PackData, Reservation, ShortagePolicy};
-use refquorum_types::{ClusterVersion, ObjectId};
+use refquorum_types::{Actor, ClusterVersion, LandingActor, ObjectId};
 
 use super::outcome::{Failure, LandingResult, Outcome, convert_error, convert_rejection, is_rejection};
 use super::queue::QueuedChange;
@@ -245,6 +246,26 @@ fn apply_change(
     }))
 }
 
+/// Returns the tokens of the changes that have moved the tip. A node of release 0.7.0 would not store them.
+fn build_batch_actor(
+    context: &NodeContext,
+    changes: &[QueuedChange],
+    outcomes: &[Outcome],
+) -> Option<Arc<Actor>> {
+    let build_landing = |(change, outcome): (&QueuedChange, &Outcome)| match *outcome {
+        Ok(
+            LandingResult::Landed { new_oid, .. } | LandingResult::Skipped { old_oid: Some(_), new_oid, .. },
+        ) => {
+            let actor = context.build_actor(&change.writer.credential)?;
+            Some(LandingActor { oid: new_oid, token_id: actor.token_id, subject: actor.subject.clone() })
+        }
+        _ => None,
+    };
+    let landings = Vec::from_iter(changes.iter().zip(outcomes).filter_map(build_landing));
+    (context.has_version(ClusterVersion::V8) && !landings.is_empty())
+        .then(|| Arc::new(Actor::from_landings(landings)))
+}
+
 async fn commit_batch(
     repository: &Repository,
     branch: &BranchState,
@@ -261,6 +282,9 @@ async fn commit_batch(
     let update =
         RefUpdate { name: changes[0].request.target.clone(), old_oid: branch.tip, new_oid: Some(new_tip) };
     let mut writer = Writer::combine_writers(context, &writers);
+    if let Some(actor @ None) = &mut writer.actor_override {
+        *actor = build_batch_actor(context, changes, &outcomes);
+    }
     // All changes of the branch wait for this validation, so it has the priority of the build.
     writer.validation_pool = BlockingPool::NormalPriority;
     let commands = repository.build_landing_commands(branch, &receipts).await?;

@@ -270,6 +270,18 @@ struct RefChange {
     /// The `subject` of that token, or null.
     #[schema(required)]
     subject: Option<String>,
+    /// The changes of a batch that several tokens have landed, oldest first. `token_id` is then null.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    landings: Vec<BatchLanding>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct BatchLanding {
+    /// The tip of the branch directly after the change.
+    oid: String,
+    token_id: String,
+    #[schema(required)]
+    subject: Option<String>,
 }
 
 /// List the changes of a ref within the retention period.
@@ -282,12 +294,18 @@ pub(crate) async fn list_history(call: &Call<'_>, repository: &Repository, name:
     let (name, cursor) = (parse_ref_path(name)?, call.parse_parameter("cursor")?);
     let page = repository.list_history(&name, cursor, limit).await?;
     let format_oid = |oid: Option<ObjectId>| oid.map(|oid| oid.to_string());
+    let convert_landing = |landing: &refquorum_types::LandingActor| BatchLanding {
+        oid: landing.oid.to_string(),
+        token_id: landing.format_token_id(),
+        subject: landing.subject.as_deref().map(Into::into),
+    };
     let convert_entry = |entry: refquorum_cluster::RefChange| RefChange {
         old_oid: format_oid(entry.old_oid),
         new_oid: format_oid(entry.new_oid),
         unix_milliseconds: entry.time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis()
             as u64,
-        token_id: entry.actor.as_ref().map(|actor| actor.format_token_id()),
+        token_id: entry.actor.as_ref().and_then(|actor| actor.format_token_id()),
+        landings: entry.actor.iter().flat_map(|actor| &actor.landings).map(convert_landing).collect(),
         subject: entry.actor.and_then(|actor| actor.subject.as_deref().map(Into::into)),
     };
     Ok(build_json_response(

@@ -361,7 +361,7 @@ mod tests {
         let build_oid = |number: u8| Some(ObjectId::from([number; 20]));
         let cause = ReplacementCause::Voted { accept_time: None, voted_oid: build_oid(2) };
         for (next_oid, expected) in [(2, true), (7, false)] {
-            let actor = Some(Arc::new(Actor { token_id: [1; 16], subject: None }));
+            let actor = Some(Arc::new(Actor::from_token([1; 16], None)));
             let mut entries =
                 [HistoryEntry { actor, ..HistoryEntry::new(3, build_oid(1), cause, SystemTime::UNIX_EPOCH) }];
             confirm_successors(&mut entries, &mut (4, build_oid(next_oid)));
@@ -373,7 +373,7 @@ mod tests {
     #[test]
     fn lists_the_vote_that_leads_to_the_next_value_in_either_order() {
         let build_oid = |number: u8| Some(ObjectId::from([number; 20]));
-        let build_actor = |number: u8| Some(Arc::new(Actor { token_id: [number; 16], subject: None }));
+        let build_actor = |number: u8| Some(Arc::new(Actor::from_token([number; 16], None)));
         let build_entry = |number: u8, voted_oid| {
             let accept_time =
                 Some(AcceptTime { truncation_count: 0, unix_time: Duration::from_secs(number.into()) });
