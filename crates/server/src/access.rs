@@ -51,6 +51,18 @@ impl Call<'_> {
         result.map_err(|reason| Error::from_forbidden(format_args!("header {SIGNATURE_HEADER}: {reason}")))
     }
 
+    /// For a read of this node's state that repairs nothing. Without a majority, a signature replaces the confirmation.
+    pub async fn confirm_token_unless_signed(&self) -> Result<()> {
+        let signature = self.head.headers.get(SIGNATURE_HEADER).and_then(|value| value.to_str().ok());
+        let target = self.head.uri.path_and_query().map_or("", |target| target.as_str());
+        match signature
+            .is_some_and(|signature| self.server.tokens.verify_request(signature, target, &self.body).is_ok())
+        {
+            true => Ok(()),
+            false => self.confirm_token(None).await,
+        }
+    }
+
     /// Asks a majority that a route with `scope` needs anyway whether the token is revoked.
     pub async fn confirm_admin_token(&self, scope: AdminScope<'_>) -> Result<()> {
         match scope {

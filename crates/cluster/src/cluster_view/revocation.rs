@@ -37,7 +37,7 @@ pub(crate) struct RevocationStore {
     /// The durable version in each peer's latest answer to an offer, and the version of its map at that time.
     pub(crate) acknowledgements: Mutex<BTreeMap<NodeId, (u64, u64)>>,
     /// Set if the sender of this node's first map had a log.
-    pub(crate) awaits_first_copy: AtomicBool,
+    awaits_first_copy: AtomicBool,
 }
 
 impl RevocationStore {
@@ -53,7 +53,7 @@ impl RevocationStore {
             observed_age: Mutex::new((log.get_bounds().age_milliseconds, Instant::now())),
             newer_peer: watch::Sender::new(None),
             acknowledgements: Default::default(),
-            awaits_first_copy: false.into(),
+            awaits_first_copy: records::load_awaits_first_copy(storage)?.into(),
             log: ArcSwap::from_pointee(log),
         })
     }
@@ -91,9 +91,20 @@ impl RevocationStore {
         }
     }
 
+    pub fn awaits_first_copy(&self) -> bool {
+        self.awaits_first_copy.load(Ordering::Acquire) && !self.has_batch()
+    }
+
+    /// The value is durable with the next synced record, such as that of the first map.
+    pub fn set_awaits_first_copy(&self, storage: &Storage, value: bool) {
+        if self.awaits_first_copy.swap(value, Ordering::AcqRel) != value {
+            records::store_awaits_first_copy(storage, value);
+        }
+    }
+
     /// Keeps a new node from accepting a revoked token on the routes that need no majority.
     pub fn require_first_copy(&self) -> Result<()> {
-        match self.awaits_first_copy.load(Ordering::Acquire) && !self.has_batch() {
+        match self.awaits_first_copy() {
             true => Err(Error::Overloaded("the node has not copied the revoked tokens yet".into())),
             false => Ok(()),
         }

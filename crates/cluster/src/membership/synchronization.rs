@@ -90,7 +90,7 @@ impl MembershipDriver {
             }
             if self.context.membership.get_map().is_none() {
                 let has_log = update.revocation_position.sequence > 0;
-                self.context.membership.revocations.awaits_first_copy.store(has_log, Ordering::Release);
+                self.context.membership.revocations.set_awaits_first_copy(&self.context.storage, has_log);
             }
             let (node_id, random_id) = (self.context.node_id, self.context.environment.generate_random());
             self.update_state(move |state| state.handle_update(node_id, update, random_id)).await;

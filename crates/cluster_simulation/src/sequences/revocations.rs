@@ -110,6 +110,28 @@ fn erased_node_copies_a_log_without_its_first_batch_and_keeps_it() {
     });
 }
 
+#[test]
+fn isolated_node_without_its_first_copy_refuses_tokens_after_a_restart() {
+    run_sequence(&[], 1, async |simulation| {
+        for start_id in (0..104_000).step_by(4000) {
+            simulation.revoke_ids("east-1", start_id..start_id + 4000).await.unwrap();
+        }
+        simulation.block_paths(&["far-1"], &[COPY_PATH]);
+        simulation.erase_machines(&["far-1"]);
+        simulation.start_nodes(&["far-1"]);
+        sleep(REACTION_TIME).await;
+        FOUNDER_NAMES.iter().for_each(|name| simulation.get_machine(name).kill_process());
+        simulation.start_nodes(&["far-1"]);
+        sleep(std::time::Duration::from_mins(1)).await;
+        let check = run_command(simulation.get_machine("far-1"), async |cluster| {
+            cluster.context.check_credential(create_credential(&cluster, 0))
+        });
+        assert!(matches!(check.await, Err(refquorum_cluster::Error::Overloaded(_))));
+        simulation.block_paths(&[], &[]);
+        Ok(())
+    });
+}
+
 /// Makes a new key the only one of the node.
 fn create_credential(cluster: &refquorum_cluster::Cluster, id: u128) -> Credential {
     let keys = TokenKeys::generate_new();

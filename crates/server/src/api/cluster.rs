@@ -89,8 +89,9 @@ pub(crate) async fn describe_cluster(call: &Call<'_>) -> Result<Response> {
 #[utoipa::path(get, path = "/cluster/routes", responses(
     (status = 200, description = "The table by the called node's map", body = RoutingTable),
 ))]
-pub(crate) fn list_routes(call: &Call<'_>) -> Result<Response> {
+pub(crate) async fn list_routes(call: &Call<'_>) -> Result<Response> {
     let (map_version, groups) = call.server.cluster.membership.list_routes()?;
+    call.confirm_token_unless_signed().await?;
     Ok(build_json_response(StatusCode::OK, &RoutingTable { map_version, groups }))
 }
 
@@ -169,10 +170,13 @@ pub(crate) async fn declare_site_lost(call: &Call<'_>, site: &str) -> Result<Res
 ), responses(
     (status = 200, description = "The result by the called node's latest heartbeats", body = StopReport),
 ))]
-pub(crate) fn check_stop(call: &Call<'_>) -> Result<Response> {
+pub(crate) async fn check_stop(call: &Call<'_>) -> Result<Response> {
     let names: String = call
         .parse_parameter("nodes")?
         .ok_or_else(|| refquorum_cluster::Error::InvalidRequest("the parameter nodes is required".into()))?;
+    // A node outside the map says so, and the report must not be older than the confirmation.
+    call.server.cluster.membership.check_stop(names.split(','))?;
+    call.confirm_token_unless_signed().await?;
     let StopCheck { groups, nonvoting_nodes, causes } =
         call.server.cluster.membership.check_stop(names.split(','))?;
     let report = StopReport {

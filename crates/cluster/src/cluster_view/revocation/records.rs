@@ -11,6 +11,7 @@ use crate::context::read_metadata;
 use crate::encoding::{decode_value, encode_value};
 
 const SUMMARY_KEY: &[u8] = b"revocation_summary";
+const AWAITS_COPY_KEY: &[u8] = b"awaits_revocations";
 /// The id or the sequence follows in big-endian order.
 const ENTRY_KEY_PREFIX: &[u8] = b"revoked/";
 const BATCH_KEY_PREFIX: &[u8] = b"revocation_batch/";
@@ -37,6 +38,14 @@ pub(super) fn load_log(storage: &Storage) -> io::Result<RevocationLog> {
     let batches = storage.scan_metadata(BATCH_KEY_PREFIX)?.into_iter().map(|(_, value)| decode_value(&value));
     log.finish_loading(summary, batches.collect::<io::Result<_>>()?);
     Ok(log)
+}
+
+pub(super) fn load_awaits_first_copy(storage: &Storage) -> io::Result<bool> {
+    Ok(read_metadata(storage, AWAITS_COPY_KEY)?.unwrap_or(false))
+}
+
+pub(super) fn store_awaits_first_copy(storage: &Storage, value: bool) {
+    storage.put_metadata(AWAITS_COPY_KEY, Some(&encode_value(&value)));
 }
 
 fn write_key(record: &mut StateBatch, prefix: &[u8], suffix: &[u8], value: Option<impl Serialize>) {

@@ -1,11 +1,10 @@
 //! Passes committed batches between nodes, and copies a log that no retained batches lead to.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use refquorum_membership::{BatchPosition, RevocationBatch, RevocationLog, RevocationPage, SYSTEM_GROUP};
-use refquorum_types::NodeId;
+use refquorum_types::{NodeId, QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -14,7 +13,8 @@ use crate::job::{Job, JobResult, JobSpec, NextStep};
 use crate::membership::MembershipDriver;
 use crate::rpc::{Rpc, RpcResult, Service};
 
-/// A new node stops awaiting its first copy once no peer has announced a log for this long.
+/// A new node stops awaiting its first copy once no peer has announced a log for this long, if it reaches enough
+/// peers for a recovery.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const REVOCATION_FETCH_JOB: JobSpec = JobSpec::new("revocation_fetch")
     .with_retry(Duration::ZERO, "cannot fetch the revoked tokens")
@@ -136,17 +136,26 @@ impl MembershipDriver {
         }
     }
 
+    fn reaches_two_peers(&self) -> bool {
+        let (context, map) = (&self.context, self.context.membership.get_map());
+        let nodes = map.iter().flat_map(|map| &map.nodes).map(|node| node.id);
+        nodes.filter(|node| *node != context.node_id && context.is_node_responsive(*node)).count()
+            >= QUORUM_SIZE - 1
+    }
+
     /// Each further announcement of a later position repeats a failed fetch.
     pub(super) async fn fetch_announced_revocations(
         self: &Arc<Self>,
         job: &mut Job<Option<Announcements>>,
     ) -> JobResult {
         let store = &self.context.membership.revocations;
-        let was_awaiting = store.awaits_first_copy.load(Ordering::Acquire);
+        let was_awaiting = store.awaits_first_copy() && self.reaches_two_peers();
         if let Some(announcements) = &mut job.state
             && tokio::time::timeout(ANNOUNCEMENT_TIMEOUT, announcements.changed()).await.is_err()
         {
-            store.awaits_first_copy.fetch_and(!was_awaiting, Ordering::AcqRel);
+            if was_awaiting && self.reaches_two_peers() {
+                store.set_awaits_first_copy(&self.context.storage, false);
+            }
             return Ok(NextStep::Immediately);
         }
         let announcement = *job.state.get_or_insert_with(|| store.newer_peer.subscribe()).borrow_and_update();
