@@ -9,7 +9,7 @@ use crate::harness::*;
 use crate::service_tokens::IssuedToken;
 
 /// Returns the audit lines of all requests that have been answered, in the order of their timestamps.
-fn read_audit_lines(cluster: &TestCluster) -> Vec<String> {
+pub fn read_audit_lines(cluster: &TestCluster) -> Vec<String> {
     let mut lines = Vec::new();
     for node in &cluster.description.nodes {
         let marker = cluster.call_api(&node.name, "GET", "cluster", &Value::Null);
@@ -27,7 +27,7 @@ fn read_audit_lines(cluster: &TestCluster) -> Vec<String> {
 }
 
 #[track_caller]
-fn assert_fields(actual: &Value, expected: &Value) {
+pub fn assert_fields(actual: &Value, expected: &Value) {
     for (name, value) in expected.as_object().unwrap() {
         assert_eq!(actual[name], *value, "name={name}, actual={actual}");
     }

@@ -3,6 +3,7 @@
 mod administration;
 mod agent_task;
 mod api;
+mod audit_lines;
 mod audit_log;
 mod backups;
 mod bench;
@@ -26,6 +27,7 @@ mod dev_tls;
 mod disk_space;
 mod disks;
 mod divergence;
+mod ended_tokens;
 mod endorsements;
 mod erasure;
 mod erasure_races;
