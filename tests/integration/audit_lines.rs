@@ -71,7 +71,8 @@ fn lines_name_only_the_updates_that_have_happened() {
 
 #[test]
 fn failed_advertisement_of_a_push_has_a_line() {
-    let (cluster, local) = (TestCluster::start_private(SMALL_CLUSTER), GitRepository::create_with_history(1));
+    let (cluster, local) = (TestCluster::start_private(SMALL_CLUSTER), GitRepository::create_empty());
+    local.commit_file("file", "text");
     let remote = cluster.create_remote();
     let service = IssuedToken::issue_service_token(&cluster, "tests", &["read", "write", "issue_tokens"]);
     let [read_only, revoked] = [json!([]), json!([MAIN])]

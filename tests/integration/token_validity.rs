@@ -404,7 +404,7 @@ fn recovery_keeps_the_revocations_of_returning_nodes() {
     let cluster = TestCluster::start_private(SMALL_CLUSTER);
     let remote = cluster.create_remote();
     // The recovery itself ends every other kind of token.
-    let agent = Remote { token: cluster.sign_admin_token(), ..cluster.open_remote(&remote.name) };
+    let agent = Remote { cluster: &cluster, name: remote.name.clone(), token: cluster.sign_admin_token() };
     remote.wait_until_converged(EAST_1);
     cluster.kill_nodes(&[WEST_2, FAR_1]);
     revoke_token(&cluster, EAST_1, &agent.token);

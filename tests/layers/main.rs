@@ -43,7 +43,7 @@ const CLUSTER_LAYERS: Layers = &[
     &["job"],
     &["environment"],
     &["error"],
-    &["encoding"],
+    &["encoding", "repetition"],
 ];
 
 const SERVER_LAYERS: Layers = &[
