@@ -27,6 +27,9 @@ struct VerifiedToken {
     subject: Option<Subject>,
     #[serde(with = "refquorum_types::added_field")]
     admin_id: Option<u128>,
+    /// The `token_generation` of the map under which a node has issued the token, or `None` for an admin token.
+    #[serde(with = "refquorum_types::added_field")]
+    generation: Option<u64>,
 }
 
 /// Identifies a token in the revocation list.
@@ -41,6 +44,9 @@ pub(crate) struct RevocationKey {
     /// The admin token that has issued this one or its service token, and whose revocation ends it too.
     #[serde(with = "refquorum_types::added_field")]
     pub admin_id: Option<u128>,
+    /// The key that has signed the token, or `None` from a node of a release up to 0.7.0.
+    #[serde(with = "refquorum_types::added_field")]
+    pub signing_key: Option<KeyFingerprint>,
 }
 
 impl Credential {
@@ -54,6 +60,7 @@ impl Credential {
             issuer_id: None,
             subject: None,
             admin_id: None,
+            generation: None,
         }))
     }
 
@@ -67,6 +74,12 @@ impl Credential {
     #[must_use]
     pub fn with_admin(self, admin_id: Option<u128>) -> Self {
         Self(self.0.map(|token| VerifiedToken { admin_id, ..token }))
+    }
+
+    /// `generation` is the result of [`NodeContext::get_token_generation`] at the issue of the token. An admin token has none.
+    #[must_use]
+    pub fn with_generation(self, generation: Option<u64>) -> Self {
+        Self(self.0.map(|token| VerifiedToken { generation, ..token }))
     }
 
     #[must_use]
@@ -112,6 +125,7 @@ impl VerifiedToken {
             expires_at: self.expiry_unix_milliseconds.div_ceil(1000),
             issuer_id: self.issuer_id,
             admin_id: self.admin_id,
+            signing_key: Some(self.key),
         }
     }
 
@@ -131,7 +145,7 @@ impl NodeContext {
     pub fn build_actor(&self, credential: &Credential) -> Option<Arc<Actor>> {
         let token = credential.0.as_ref().filter(|_| self.has_version(ClusterVersion::V7))?;
         let subject = token.subject.as_ref().map(|subject| subject.as_str().into());
-        Some(Arc::new(Actor { token_id: token.id, subject, push_digest: None }))
+        Some(Arc::new(Actor::from_token(token.id, subject)))
     }
 
     /// Returns whether this node's list has the token or one of its issuers. After a read, that list is current.
@@ -142,6 +156,16 @@ impl NodeContext {
         self.is_token_revoked(key.id, key.expires_at)
             || key.issuer_id.is_some_and(is_revoked)
             || key.admin_id.is_some_and(has_entry)
+    }
+
+    /// Fails if this node's list has the token, or its keys lack that of the token. The node that has received the
+    /// request checks the expiry, and also the key while this node has loaded none.
+    pub(crate) fn check_forwarded_token(&self, token: Option<RevocationKey>) -> Result<()> {
+        let Some(token) = token else { return Ok(()) };
+        if let Some(key) = token.signing_key.filter(|_| !self.key_fingerprints.load().is_empty()) {
+            self.check_key(key)?;
+        }
+        if self.has_revocation(token) { Err(Error::RevokedToken) } else { Ok(()) }
     }
 
     /// Checks `credential` against this node's keys, cluster time and revocation list. After a read, that list is
@@ -180,11 +204,28 @@ impl NodeContext {
     fn complete_check(&self, token: &VerifiedToken, expiry_result: Result<()>) -> Result<()> {
         self.membership.revocations.require_first_copy()?;
         self.check_key(token.key)?;
+        token.generation.map_or(Ok(()), |generation| self.check_generation(generation))?;
         match expiry_result {
             Ok(()) | Err(Error::NoQuorum(_)) if self.has_revocation(token.get_revocation_key()) => {
                 Err(Error::RevokedToken)
             }
             result => result,
+        }
+    }
+
+    /// Returns the generation of the latest recovery that has ended the issued tokens, or 0.
+    pub fn get_token_generation(&self) -> u64 {
+        self.membership.view.load().state.map.as_ref().map_or(0, |map| map.token_generation)
+    }
+
+    /// A node that has missed a recovery reaches no majority, so it can accept a later `generation`, but not reject it.
+    fn check_generation(&self, generation: u64) -> Result<()> {
+        if [0, generation].contains(&self.get_token_generation()) {
+            Ok(())
+        } else if generation == 0 || self.require_map()?.lineage.contains(&generation) || self.is_ready() {
+            Err(Error::InvalidToken("the token precedes a recovery that may have lost revocations".into()))
+        } else {
+            Err(self.build_no_quorum_error("the token follows a recovery that the map of this node lacks"))
         }
     }
 

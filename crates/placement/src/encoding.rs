@@ -49,6 +49,10 @@ pub(crate) struct EncodedMap {
     returning_nodes: BTreeSet<NodeId>,
     #[serde(with = "refquorum_types::added_field")]
     replaced_nodes: BTreeSet<NodeId>,
+    #[serde(with = "refquorum_types::added_field")]
+    removed_nodes: BTreeSet<NodeId>,
+    #[serde(with = "refquorum_types::added_field")]
+    token_generation: u64,
     unknown_fields: UnknownFields,
 }
 
@@ -120,6 +124,8 @@ impl From<ClusterMap> for EncodedMap {
             node_cells: map.node_cells,
             returning_nodes: map.returning_nodes,
             replaced_nodes: map.replaced_nodes,
+            removed_nodes: map.removed_nodes,
+            token_generation: map.token_generation,
             unknown_fields: map.unknown_fields,
         }
     }
@@ -194,6 +200,8 @@ impl TryFrom<EncodedMap> for ClusterMap {
         map.node_cells = encoded.node_cells;
         map.returning_nodes = encoded.returning_nodes;
         map.replaced_nodes = encoded.replaced_nodes;
+        map.removed_nodes = encoded.removed_nodes;
+        map.token_generation = encoded.token_generation;
         map.unknown_fields = encoded.unknown_fields;
         Ok(map)
     }

@@ -127,6 +127,11 @@ pub struct ClusterMap {
     pub(crate) returning_nodes: BTreeSet<NodeId>,
     /// Those of `lost_nodes` that an operator has replaced. Their seats wait for no timeout.
     pub(crate) replaced_nodes: BTreeSet<NodeId>,
+    /// The nodes that an operator has removed since cluster version 8. None joins or is served until `activate_node`.
+    pub removed_nodes: BTreeSet<NodeId>,
+    /// The generation of the latest recovery that may have lost revocations since cluster version 8, or 0. If it is
+    /// set, an issued token is valid only with it.
+    pub token_generation: u64,
     pub(crate) node_indexes: BTreeMap<NodeId, usize>,
     /// A node stores and forwards the map of a newer version unchanged.
     pub(crate) unknown_fields: UnknownFields,
@@ -160,6 +165,8 @@ impl ClusterMap {
             node_cells: BTreeMap::new(),
             returning_nodes: BTreeSet::new(),
             replaced_nodes: BTreeSet::new(),
+            removed_nodes: BTreeSet::new(),
+            token_generation: 0,
             node_indexes,
             unknown_fields: UnknownFields::default(),
         };

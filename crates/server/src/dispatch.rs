@@ -7,7 +7,7 @@ use bytes::Bytes;
 use http::header::AUTHORIZATION;
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Request, StatusCode};
-use refquorum_cluster::Error as ClusterError;
+use refquorum_cluster::{Error as ClusterError, detect_repetition};
 use refquorum_git::upload_pack::ProtocolVersion;
 use refquorum_transport::Body;
 use refquorum_types::RepositoryName;
@@ -19,7 +19,7 @@ use crate::api::{
     archive, audit, cluster, commits, comparison, contents, divergences, events, files, load, log, openapi,
     ref_lookups, refs, repositories, tokens, trees,
 };
-use crate::audit_log::{annotate_request, start_audit_record};
+use crate::audit_log::{NoEffect, annotate_request, start_audit_record};
 use crate::body::RequestBody;
 use crate::call::{
     Call, MAX_ATTEMPT_COUNT, Origin, REQUEST_ID_HEADER, RequestId, confirm_answer, get_protocol_version,
@@ -218,7 +218,14 @@ async fn serve_call(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryNa
                 serve_repository_route(call, name, route, is_read, std::mem::take(&mut is_first_attempt))
                     .await
             }
-            (Route::Admin(route), _) => Box::pin(serve_admin_route(call, route)).await,
+            (Route::Admin(route), _) => {
+                let (result, is_repetition) =
+                    detect_repetition(Box::pin(serve_admin_route(call, route))).await;
+                if is_repetition && result.is_ok() {
+                    annotate_request(call.head, |entry| entry.no_effect = Some(NoEffect::Repetition));
+                }
+                result
+            }
             _ => unreachable!("the other routes have returned"),
         };
         match result {
@@ -319,13 +326,13 @@ async fn serve_admin_route(call: &Call<'_>, route: AdminRoute<'_>) -> Result<Res
         AdminRoute::ListRevocations => tokens::list_revocations(call).await,
         AdminRoute::ReadEvents => events::read_cluster_events(call).await,
         AdminRoute::DescribeCluster => cluster::describe_cluster(call).await,
-        AdminRoute::ListRoutes => cluster::list_routes(call),
+        AdminRoute::ListRoutes => cluster::list_routes(call).await,
         AdminRoute::FormCells => cluster::form_cells(call).await,
         AdminRoute::DrainNode(name) => cluster::drain_node(call, name).await,
         AdminRoute::ReplaceNode(name) => cluster::replace_node(call, name).await,
         AdminRoute::DeclareNodeLost(name) => cluster::declare_node_lost(call, name).await,
         AdminRoute::DeclareSiteLost(site) => cluster::declare_site_lost(call, site).await,
-        AdminRoute::CheckStop => cluster::check_stop(call),
+        AdminRoute::CheckStop => cluster::check_stop(call).await,
         AdminRoute::ActivateNode(name) => cluster::activate_node(call, name).await,
         AdminRoute::RemoveNode(name) => cluster::remove_node(call, name).await,
         AdminRoute::UpgradeCluster => cluster::upgrade_cluster(call).await,

@@ -128,6 +128,7 @@ async fn build_claims(call: &Call<'_>, grant: Grant, ttl: Duration) -> Result<Cl
     let mut claims = call.claims.issue_claims(grant, ttl, now, |ttl| context.compute_token_deadline(ttl));
     // A token that has passed it on shows that the version is active, even if this node lags.
     claims.admin_id.take_if(|_| call.claims.is_admin() && !context.has_version(ClusterVersion::V8));
+    claims.generation = context.get_token_generation();
     Ok(claims)
 }
 
@@ -212,11 +213,11 @@ struct RevocationRequest {
 pub(crate) async fn revoke_token(call: &Call<'_>) -> Result<Response> {
     let request: RevocationRequest = call.parse_json().await?;
     let is_restore = request.revocations.is_some();
-    call.server
-        .cluster
-        .membership
-        .revoke_tokens(call.credential, &parse_revocation(call, request)?, is_restore)
-        .await?;
+    let (membership, tokens) = (&call.server.cluster.membership, parse_revocation(call, request)?);
+    if !call.claims.is_admin() {
+        tokens.iter().try_for_each(|token| membership.admit_revocation(call.claims.get_id(), *token))?;
+    }
+    membership.revoke_tokens(call.credential, &tokens, is_restore).await?;
     Ok(build_empty_response())
 }
 

@@ -1,21 +1,23 @@
 //! The fields of an audit line.
 
-use std::time::SystemTime;
+use std::num::NonZeroU64;
+use std::time::{Instant, SystemTime};
 
 use http::StatusCode;
 use http::request::Parts;
 use refquorum_cluster::RefUpdate;
 use refquorum_git::receive_pack::Command;
-use refquorum_types::{ObjectId, Subject};
+use refquorum_types::{ObjectId, RefName, Subject};
 use serde::{Serialize, Serializer};
 use serde_json::Value;
 
 use super::json::encode_json_line;
+use super::rate_limit::{SIGNED_LIMIT, UNSIGNED_LIMIT};
 use crate::call::{INVALID_JSON_PREFIX, RequestId, decode_component};
 use crate::error::{Error, Result};
 use crate::log_output::Priority;
 use crate::response::Response;
-use crate::route::{AdminRoute, Route};
+use crate::route::{AdminRoute, RepositoryRoute, Route};
 use crate::token::Claims;
 
 /// These limits keep a line below the 48 KiB at which journald splits it.
@@ -35,6 +37,17 @@ enum Outcome {
     Refused,
     #[default]
     Unknown,
+}
+
+/// Why a request has written nothing, even if it is acknowledged.
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum NoEffect {
+    /// The response is from the receipt of an earlier request.
+    Repetition,
+    DryRun,
+    /// The branch had the change, because of an earlier request or by its content.
+    AlreadyLanded,
 }
 
 struct TokenId(u128);
@@ -62,6 +75,9 @@ pub(crate) struct AuditEntry {
     /// The status of a push precedes its outcome.
     #[serde(skip)]
     is_push: bool,
+    /// Git sends no push after a failed advertisement, so that stands for it.
+    #[serde(skip)]
+    is_advertisement: bool,
     #[serde(skip)]
     is_administrative: bool,
     message: &'static str,
@@ -75,6 +91,8 @@ pub(crate) struct AuditEntry {
     #[serde(skip_serializing_if = "Option::is_none")]
     issuer_id: Option<TokenId>,
     outcome: Outcome,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub no_effect: Option<NoEffect>,
     status: Option<u16>,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
@@ -86,6 +104,8 @@ pub(crate) struct AuditEntry {
     target_token_id: Option<TokenId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     body: Option<Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    omitted_line_count: Option<NonZeroU64>,
 }
 
 /// Has the form of the other lines under `log_format = "json"`.
@@ -124,10 +144,15 @@ fn find_repository_name(route: Route<'_>) -> Option<&str> {
     }
 }
 
+pub(super) fn is_push_advertisement(route: Route<'_>) -> bool {
+    matches!(route, Route::Repository(_, RepositoryRoute::PushDiscovery))
+}
+
 impl AuditEntry {
     pub(super) fn new(route: Route<'_>, head: &Parts, request_id: RequestId) -> Self {
         Self {
             is_push: matches!(route, Route::Push(_)),
+            is_advertisement: is_push_advertisement(route),
             is_administrative: matches!(route, Route::Admin(_)),
             message: "audit",
             request_id: request_id.as_str().into(),
@@ -163,6 +188,18 @@ impl AuditEntry {
         self.set_updates(
             updates.iter().map(|update| (update.name.as_str().as_bytes(), [update.old_oid, update.new_oid])),
         );
+    }
+
+    /// `old_oid` is the tip that the landing has replaced, or `None` if `target` had the change as `new_oid`.
+    pub fn set_landing_result(&mut self, target: &RefName, old_oid: Option<ObjectId>, new_oid: ObjectId) {
+        if old_oid.is_none() {
+            self.no_effect.get_or_insert(NoEffect::AlreadyLanded);
+        }
+        self.set_update(target, old_oid.or(Some(new_oid)), new_oid);
+    }
+
+    pub fn set_update(&mut self, name: &RefName, old_oid: Option<ObjectId>, new_oid: ObjectId) {
+        self.set_updates(std::iter::once((name.as_str().as_bytes(), [old_oid, Some(new_oid)])));
     }
 
     pub fn set_push_commands(&mut self, commands: &[Command]) {
@@ -224,13 +261,35 @@ impl AuditEntry {
         }
     }
 
+    /// Git requests each advertisement without a token first.
+    pub(super) fn needs_line(&self) -> bool {
+        !self.is_omitted && (!self.is_advertisement || (self.token_id.is_some() && self.status >= Some(400)))
+    }
+
     fn may_have_effect(&self) -> bool {
         matches!(self.outcome, Outcome::Acknowledged | Outcome::Unknown)
     }
 
-    /// Neither pushes nor requests without a valid token can displace the line of an administrative change.
+    /// Such a request has had no effect.
+    fn is_unauthenticated(&self) -> bool {
+        self.token_id.is_none() || self.status == Some(StatusCode::UNAUTHORIZED.as_u16())
+    }
+
+    /// Returns false if the line exceeds the limit of the requests without a valid token.
+    pub(super) fn apply_rate_limit(&mut self) -> bool {
+        if !self.is_unauthenticated() {
+            return true;
+        }
+        let limit = if self.token_id.is_some() { &SIGNED_LIMIT } else { &UNSIGNED_LIMIT };
+        let omitted_count = limit.admit_line(Instant::now());
+        self.omitted_line_count = omitted_count.and_then(NonZeroU64::new);
+        omitted_count.is_some()
+    }
+
+    /// Requests without a valid token can displace no other line, and pushes not that of an administrative change.
     pub(super) fn get_priority(&self) -> Priority {
         match self.is_administrative && self.may_have_effect() && self.method != "GET" {
+            _ if self.is_unauthenticated() => Priority::Unauthenticated,
             true => Priority::High,
             false => Priority::Low,
         }
