@@ -18,9 +18,12 @@ No vote can prove three readable copies. Damage that follows a voter's last read
 moves that moment, and the loss needs faults on three of the five replicas: the push that added the blob is lost with it, and its vote was correct.
 
 The nearest approximation is a read of the whole closure before each vote, since the damage may follow any earlier read. With two replicas down, that read took 207 to 466 ms for 5,000 files of 100 MB in
-all, from the page cache, against 3 to 4 ms for a commit after the first (`unclonable-refs?audit=true`, five runs on a loaded machine). It grows with the repository, so it would exceed a transaction's 1.5 s at less than 1 GB, and end
-the writes that the brief promises with two replicas down. It was not built into the vote. Neither were these, which leave the bug:
+all, from the page cache, against 3 to 4 ms for a commit after the first (`unclonable-refs?audit=true`, five runs on a loaded machine). It grows with the repository, so it would exceed a transaction's 1.5 s at less than 1 GB. Ahead of
+the transaction it would have no such timeout, but would still cost each push to such a repository seconds while two replicas are down. It was not built into the vote. Neither were these, which leave the bug:
 
 - Verifying only the objects that the absent replicas lack. That set grows throughout an outage, and each push would read it again.
 - Verifying the entries of each changed or moved directory. It covers neither a tag nor a blob elsewhere in the tree.
 - Scrubbing those objects first. It shortens the exposure without ending it.
+
+An independent review (a model) found the first argument sound for damage after a voter's last read. The script's damage precedes the push, so a read could detect it: that case is given up for its cost.
+The expected failure is `objects_0_8/push_relies_on_damaged_unchanged_blob`.

@@ -389,6 +389,38 @@ fn fast_forward_undoes_no_push_that_has_left_the_history() {
 }
 
 #[test]
+fn fast_forward_undoes_no_push_that_a_collection_has_purged() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let local = GitRepository::create_empty();
+    local.commit_file("file", "1");
+    local.commit_file("file", "2");
+    // Each of these retentions writes another horizon register.
+    for retention_seconds in [0, 1] {
+        let name = format!("purged/{retention_seconds}");
+        let remote = cluster.open_remote(&name);
+        let mut import = create_import(&cluster, &format!("{name} --fast-forward"), local.get_path());
+        let purge_history = || {
+            wait_until("the ref history is empty", || {
+                let request = serde_json::json!({"retention_seconds": retention_seconds});
+                remote.call_api(EAST_1, "POST", "/gc", &request);
+                cluster.run_admin(&format!("repo history {name} refs/heads/main")).is_empty()
+            });
+        };
+        expect_success(&mut import);
+        for content in ["3", "4"] {
+            local.commit_file("file", format!("{name} {content}"));
+            expect_success(&mut import);
+            purge_history();
+        }
+        local.run_git(&["push", &remote.get_url(EAST_1), "+main~:refs/heads/main"]);
+        let expected = remote.list_refs(WEST_1);
+        purge_history();
+        assert_contains(&expect_failure(&mut import), "may have changed since the last import");
+        assert_eq!(remote.list_refs(WEST_1), expected);
+    }
+}
+
+#[test]
 fn fast_forward_that_exceeds_one_push_changes_all_refs_or_none() {
     let limits = ["max_pack_size=1MiB", "max_object_size=700KiB", "max_refs_per_push=10"];
     let arguments = limits.map(|limit| format!("--set=limits.{limit}"));

@@ -3,11 +3,12 @@
 use std::time::{Duration, SystemTime};
 
 use refquorum_replication::{Selector, Value};
-use refquorum_types::{ClusterVersion, TransferState};
+use refquorum_types::{ClusterVersion, RefName, TransferState};
 
 use super::catalog::forks::erasure::{Serial, find_origin};
 use crate::tables::registers::catalog::FORK_SOURCES_NAME;
 use crate::tables::registers::horizon::{HORIZON_NAME, Horizon};
+use crate::tables::registers::version_horizon::VERSION_HORIZON_NAME;
 use crate::{ImportCheckpoint, RefSnapshot, Repositories, Repository, Result};
 
 impl Repositories {
@@ -38,15 +39,22 @@ impl Repositories {
 
 impl Repository {
     /// Returns whether no change since `checkpoint`, or without one since the creation, has expired from the ref history.
+    /// A purge records no time, so any purge counts as later. `snapshot` is from [`Self::read_root_and_erasure_version`].
     /// Returns `None` below cluster version 8.
-    pub fn is_checkpoint_within_retention(&self, checkpoint: Option<ImportCheckpoint>) -> Option<bool> {
+    pub fn is_checkpoint_within_retention(
+        &self,
+        snapshot: &RefSnapshot,
+        checkpoint: Option<ImportCheckpoint>,
+    ) -> Option<bool> {
         let context = &self.repositories.context;
+        let is_purged =
+            [HORIZON_NAME, VERSION_HORIZON_NAME].iter().any(|name| snapshot.0.get_value(name).is_some());
         let start_time = checkpoint.map(|checkpoint| checkpoint.time).or(self.entry.created_at);
         let is_recent = |time| {
             context.estimate_cluster_time().duration_since(time).unwrap_or_default()
                 < context.config.retention
         };
-        context.has_version(ClusterVersion::V8).then(|| start_time.is_some_and(is_recent))
+        context.has_version(ClusterVersion::V8).then(|| !is_purged && start_time.is_some_and(is_recent))
     }
 
     /// Returns the first repository from which this one descends through forks and restores. `snapshot` is from
@@ -55,10 +63,14 @@ impl Repository {
         find_origin(self.get_id(), snapshot.0.get_value(FORK_SOURCES_NAME.as_str()).and_then(Value::get_data))
     }
 
-    /// Returns a snapshot of the root and the sources, and an opaque value that every erasure changes.
+    /// Returns a snapshot of the root, the horizons and the sources, and an opaque value that every erasure changes.
     pub async fn read_root_and_erasure_version(&self) -> Result<(RefSnapshot, String)> {
         let snapshot = self
-            .read_refs([Selector::Prefix(HORIZON_NAME.into()), Selector::Name(FORK_SOURCES_NAME.clone())])
+            .read_refs([
+                Selector::Prefix(HORIZON_NAME.into()),
+                Selector::Name(RefName::from_trusted(VERSION_HORIZON_NAME)),
+                Selector::Name(FORK_SOURCES_NAME.clone()),
+            ])
             .await?;
         let erasure_count = Horizon::from_value(snapshot.0.get_value(HORIZON_NAME)).erasure_count;
         // A recovery can lower the count, so that a later erasure repeats an earlier one's.

@@ -120,6 +120,7 @@ struct CheckpointDescription {
     /// Null if none has been recorded.
     refs_checksum: Option<String>,
     /// Whether the checkpoint, or without one the creation of the repository, is known to be younger than `retention`.
+    /// It is false once the ref history has had a purge.
     is_within_retention: bool,
 }
 
@@ -224,7 +225,9 @@ pub(crate) async fn describe_repository(repository: &Repository) -> Result<Respo
         settings: SettingsDescription::new(summary, settings),
         settings_version,
         erasure_version,
-        import_checkpoint: repository.is_checkpoint_within_retention(checkpoint).map(describe_checkpoint),
+        import_checkpoint: repository
+            .is_checkpoint_within_retention(&snapshot, checkpoint)
+            .map(describe_checkpoint),
         stored_bytes: repository.read_stored_bytes().await?,
         replicas: repository.list_replica_names(),
     };
