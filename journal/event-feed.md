@@ -28,7 +28,8 @@ Only the last option of each question was built. The others were rejected by rea
 | Duplicates | The ids of the events just before each position | Misses catch-ups and large transactions. |
 | | A lookup by ref and version, after the reader's caches | Exact at any distance. The same key makes seat copies incremental. |
 | Expiry | A proof of age for each row, as for the history | A collection per repository and day. |
-| | Each node prunes by its own observed ages, and a cursor expires at three such nodes | The same rule of three replicas, without a request. |
+| | Each node prunes by its own observed ages, and a cursor expires at three such nodes | Built first. Unsafe, because seat copies spread the pruning of one fast clock (B770). |
+| | Each node prunes up to the stamp that a majority reports as expired in its heartbeats | The same rule of three replicas, without a request. |
 
 ## Measurements
 

@@ -2,6 +2,7 @@
 
 pub(crate) mod clock;
 pub(crate) mod event;
+mod expiry;
 mod recent;
 
 use std::io;
@@ -14,6 +15,7 @@ use refquorum_types::{Epoch, RepositoryId};
 use serde::Serialize;
 
 use self::clock::{EventClock, Stamp};
+use self::expiry::ExpiredStamps;
 use self::recent::RecentEvents;
 use crate::context::read_metadata;
 use crate::encoding::encode_value;
@@ -25,6 +27,7 @@ pub(crate) struct EventLog {
     storage: Arc<Storage>,
     pub clock: EventClock,
     pub recent: RecentEvents,
+    pub expired_stamps: ExpiredStamps,
     /// The lock orders the log records of the value.
     pruned_stamp: Mutex<Stamp>,
     pruned_epoch: Mutex<Epoch>,
@@ -36,6 +39,7 @@ impl EventLog {
         let clock = EventClock::load_stored(storage.clone())?;
         Ok(Self {
             recent: RecentEvents::new(clock.get_stamp()),
+            expired_stamps: ExpiredStamps::load_stored(&storage)?,
             pruned_stamp: Mutex::new(read_metadata(&storage, PRUNED_STAMP_KEY)?.unwrap_or_default()),
             pruned_epoch: Mutex::new(read_metadata(&storage, PRUNED_EPOCH_KEY)?.unwrap_or_default()),
             purge_count: AtomicU64::new(0),

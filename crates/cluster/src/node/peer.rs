@@ -34,6 +34,8 @@ struct Heartbeat {
     event_stamp: Stamp,
     #[serde(with = "refquorum_types::added_field")]
     is_shutting_down: bool,
+    #[serde(with = "refquorum_types::added_field")]
+    expired_event_stamp: Stamp,
 }
 
 #[cfg(test)]
@@ -68,6 +70,7 @@ impl PeerHandler for PeerEndpoint {
             has_incomplete_replicas: health.has_incomplete_replicas,
             event_stamp: context.export_event_stamp(),
             is_shutting_down: health.is_shutting_down,
+            expired_event_stamp: context.event_log.expired_stamps.get_stamp(context.node_id),
         };
         encode_value(&heartbeat).into()
     }
@@ -81,6 +84,7 @@ impl PeerHandler for PeerEndpoint {
                     self.0.context.ballot_clock.observe_round(heartbeat.ballot_round);
                     self.0.context.observe_peer_time(sender, heartbeat.cluster_time);
                     self.0.context.event_log.clock.observe_stamp(heartbeat.event_stamp);
+                    self.0.context.event_log.expired_stamps.set_stamp(sender, heartbeat.expired_event_stamp);
                     let health = HealthReport {
                         has_stalled_disk: heartbeat.connectivity.has_stalled_disk,
                         is_shutting_down: heartbeat.is_shutting_down,

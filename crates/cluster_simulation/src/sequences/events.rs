@@ -5,7 +5,11 @@ use refquorum_cluster::Error;
 use refquorum_replication::Message;
 
 use super::*;
+use crate::clocks::advance_monotonic_clock;
 use crate::events::Consumer;
+
+/// Exceeds the default `event_retention` and its margins.
+const CLOCK_OFFSET: Duration = Duration::from_hours(25);
 
 fn has_event(consumer: &Consumer, oid: &str) -> bool {
     consumer.feed.events.iter().any(|event| event.oid.as_deref() == Some(oid))
@@ -264,6 +268,49 @@ fn refuses_the_cluster_feed_within_two_seconds_without_the_majority_of_one_group
             matches!(result, Err(Error::NoQuorum(_))) && elapsed < Duration::from_secs(2),
             "result={result:?}, elapsed={elapsed:?}"
         );
+        Ok(())
+    });
+}
+
+#[test]
+fn cursors_survive_one_fast_clock_and_the_reboots_of_all_other_nodes() {
+    run_sequence(&[], 1, async |simulation| {
+        let consumers = simulation.create_consumers().await;
+        simulation.push_commit("west-1", REPOSITORY, false).await?;
+        sleep(REACTION_TIME).await;
+        advance_monotonic_clock("east-2", CLOCK_OFFSET);
+        sleep(2 * REACTION_TIME).await;
+        for name in ["east-1", "west-1", "west-2", "far-1"] {
+            simulation.get_machine(name).cut_power();
+            simulation.settle_cluster().await?;
+        }
+        simulation.finish_all(consumers).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn holder_with_a_fast_clock_keeps_an_event_until_three_replicas_have_observed_its_age() {
+    run_sequence(&[], 1, async |simulation| {
+        let consumers = simulation.create_consumers().await;
+        simulation.apply_to_machines(&["west-2", "far-1"], Machine::kill_process);
+        simulation.push_commit("east-1", REPOSITORY, false).await?;
+        simulation.push_commit("east-1", REPOSITORY, false).await?;
+        sleep(REACTION_TIME).await;
+        simulation.settle_cluster().await?;
+        ["east-1", "far-1"].into_iter().for_each(|name| advance_monotonic_clock(name, CLOCK_OFFSET));
+        sleep(2 * REACTION_TIME).await;
+        simulation.erase_machines(&["east-2", "west-1"]);
+        simulation.settle_cluster().await?;
+        simulation.finish_all(consumers.clone()).await;
+
+        simulation.recorder.borrow_mut().end_period();
+        ["east-2", "west-1"].into_iter().for_each(|name| advance_monotonic_clock(name, CLOCK_OFFSET));
+        sleep(2 * REACTION_TIME).await;
+        for mut consumer in consumers {
+            simulation.read_to_end(&mut consumer).await;
+            assert!(consumer.feed.error.is_some_and(|error| error.contains("event_retention")));
+        }
         Ok(())
     });
 }

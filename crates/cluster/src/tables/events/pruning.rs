@@ -7,7 +7,7 @@ use std::time::Duration;
 use refquorum_storage::{StateBatch, Storage};
 use refquorum_types::{ClusterVersion, RepositoryId};
 
-use super::rows::{StampEntry, build_key, put_event, scan_stamp_index, visit_buckets};
+use super::rows::{BucketEntry, StampEntry, build_key, put_event, scan_stamp_index, visit_buckets};
 use crate::NodeContext;
 use crate::event_log::clock::Stamp;
 use crate::event_log::event::{Event, build_creation_replica};
@@ -51,18 +51,42 @@ fn rewrite_events(
     }
 }
 
-/// Deletes the events from `start` on whose age this node has observed to exceed `max_age`, in the order of their
-/// stamps. Returns the `start` of the next call. Blocks.
+/// Returns whether this node has observed the age of the events of `entry` to exceed `max_age`.
+fn is_expired(context: &NodeContext, entry: &BucketEntry, max_age: Duration) -> bool {
+    entry.observed_at.compute_age(context.get_running_time()) > max_age
+        && *entry.stamps.end() < context.event_log.clock.get_stamp()
+}
+
+/// Raises the stamp that this node reports as older than `max_age`. Its events date stamps too, because their ages
+/// outlast the replacement of a disk, and its samples do not. Blocks.
+fn raise_expired_stamp(context: &NodeContext, max_age: Duration) -> io::Result<()> {
+    let expired_stamps = &context.event_log.expired_stamps;
+    let mut stamp = expired_stamps.get_stamp(context.node_id).max(context.sample_event_clock(max_age));
+    visit_buckets(&context.storage, stamp, |entry| {
+        if !is_expired(context, &entry, max_age) {
+            return Ok(ControlFlow::Break(()));
+        }
+        stamp = stamp.max(*entry.stamps.end());
+        Ok(ControlFlow::Continue(()))
+    })?;
+    expired_stamps.set_stamp(context.node_id, stamp);
+    Ok(())
+}
+
+/// Deletes the events from `start` on whose age this node and a majority of each of its groups have observed to exceed
+/// `max_age`, in the order of their stamps. Returns the `start` of the next call. Blocks.
 pub(crate) fn prune_expired_events(
     context: &NodeContext,
     mut start: Stamp,
     max_age: Duration,
 ) -> io::Result<Stamp> {
-    let (storage, now, mut entry_count) = (&context.storage, context.get_running_time(), 0_usize);
+    raise_expired_stamp(context, max_age)?;
+    let Some(map) = context.membership.get_map() else { return Ok(start) };
+    let proven_stamp = context.event_log.expired_stamps.compute_proven_stamp(&map, context.node_id);
+    let (storage, mut entry_count) = (&context.storage, 0_usize);
     let pacer = storage.create_pacer();
     visit_buckets(storage, start, |entry| {
-        let has_ended = *entry.stamps.end() < context.event_log.clock.get_stamp();
-        if entry.observed_at.compute_age(now) <= max_age || !has_ended {
+        if *entry.stamps.end() > proven_stamp || !is_expired(context, &entry, max_age) {
             return Ok(ControlFlow::Break(()));
         }
         context.event_log.raise_pruned_stamp(*entry.stamps.end());
@@ -132,6 +156,22 @@ mod tests {
     use crate::tables::keys::{EVENT_PREFIX, EVENT_STAMP_PREFIX};
     use crate::test_node::{TestNode, push_blob_to_ref};
     use crate::{Credential, PurgeScope};
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn node_without_events_reports_an_expired_stamp() {
+        const MAX_AGE: Duration = Duration::from_millis(100);
+        let nodes = TestNode::start_cluster().await;
+        let context = &nodes[0].cluster.context;
+        tokio::time::sleep(MAX_AGE).await;
+        let start_stamp = context.event_log.clock.get_stamp();
+        for _ in 0..3 {
+            raise_expired_stamp(context, MAX_AGE).unwrap();
+            tokio::time::sleep(2 * MAX_AGE).await;
+        }
+        let stamp = context.event_log.expired_stamps.get_stamp(context.node_id);
+        let max_stamp = context.event_log.clock.get_stamp().subtract_duration(3 * MAX_AGE);
+        assert!((start_stamp..max_stamp).contains(&stamp), "stamp={stamp:?}, start_stamp={start_stamp:?}");
+    }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn purge_leaves_only_the_row_of_the_deletion() {
