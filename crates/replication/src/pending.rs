@@ -138,6 +138,10 @@ impl PendingTable {
         vote.is_some_and(|(_, sequence)| self.ids_by_vote_sequence.remove(&sequence).is_some())
     }
 
+    pub fn has_votes(&self) -> bool {
+        !self.ids_by_vote_sequence.is_empty()
+    }
+
     /// Returns whether this replica has voted for a write of exactly `name`.
     pub fn has_vote_for_name(&self, name: &RefName) -> bool {
         self.ids_by_name.get_keys(name).iter().any(|id| self.by_id[id].get_vote_sequence().is_some())

@@ -153,6 +153,11 @@ impl<H: Host> Replica<H> {
         self.last_position
     }
 
+    /// Returns whether this replica has voted for a transaction that its registers have not superseded.
+    pub fn has_votes(&self) -> bool {
+        self.pending.has_votes()
+    }
+
     /// Returns the objects of this replica's votes. They and the registers are the roots of a collection.
     pub fn collect_vote_oids(&self) -> Vec<ObjectId> {
         self.pending.collect_all_votes().iter().flat_map(|vote| vote.transaction.collect_oids()).collect()

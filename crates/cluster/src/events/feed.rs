@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use foldhash::HashMap;
-use futures_util::future::{AbortHandle, BoxFuture, abortable};
+use futures_util::future::{AbortHandle, BoxFuture, abortable, join};
 use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use refquorum_types::Epoch;
@@ -53,14 +53,29 @@ pub(super) struct LogCache {
     /// The number of the latest refresh that the node has answered, and the end of its log in the latest answer.
     pub last_answer: Option<(u64, Stamp)>,
     pub failing_since: Option<Instant>,
+    /// The latest [`Feed::settlement_number`] for which the request to the node has ended, and has succeeded.
+    pub attempted_number: u64,
+    pub settled_number: u64,
     total_size: Arc<AtomicUsize>,
 }
 
 impl LogCache {
     fn new(min_position: Stamp, total_size: Arc<AtomicUsize>) -> Self {
-        let (events, stamps, settlement, last_answer, failing_since) = Default::default();
+        let (events, stamps, settlement, last_answer, failing_since, attempted_number, settled_number) =
+            Default::default();
         let end = min_position.subtract_duration(DUPLICATE_WINDOW);
-        Self { events, stamps, min_position, end, settlement, last_answer, failing_since, total_size }
+        Self {
+            events,
+            stamps,
+            min_position,
+            end,
+            settlement,
+            last_answer,
+            failing_since,
+            attempted_number,
+            settled_number,
+            total_size,
+        }
     }
 
     fn append_slice(&mut self, slice: LogSlice) {
@@ -128,6 +143,8 @@ pub(super) struct Feed {
     pub caches: Vec<Mutex<LogCache>>,
     /// The number of the latest refresh, which makes every task read its log at once.
     pub refresh_number: watch::Sender<u64>,
+    /// Each increment makes all sources of the cluster's feed settle their votes.
+    pub settlement_number: watch::Sender<u64>,
     /// Changes after each request of a task.
     pub answers: watch::Sender<()>,
     /// Changes when a cache has new events, or its source answers again.
@@ -191,11 +208,15 @@ impl Events {
         let topology = Topology::new(&map, scope.clone(), copy_epochs);
         let min_position = log.clock.get_stamp().subtract_duration(DUPLICATE_WINDOW);
         let create_cache = |_| Mutex::new(LogCache::new(min_position, self.feeds.total_size.clone()));
-        let (refresh_number, answers, new_events) = Default::default();
+        let (refresh_number, settlement_number, answers, new_events) = Default::default();
         let caches = topology.sources.iter().map(create_cache).collect();
-        let feed = Arc::new(Feed { topology, caches, refresh_number, answers, new_events });
+        let feed =
+            Arc::new(Feed { topology, caches, refresh_number, settlement_number, answers, new_events });
         let start_task = |source_index| {
-            let (task, abort_handle) = abortable(self.clone().follow_log(feed.clone(), source_index));
+            let (task, abort_handle) = abortable(join(
+                self.clone().follow_log(feed.clone(), source_index),
+                self.clone().request_settlements(feed.clone(), source_index),
+            ));
             self.context.spawn_task(task);
             abort_handle
         };
@@ -232,6 +253,26 @@ impl Events {
         response.ok()?.map(|(_, response)| response)
     }
 
+    /// Sends requests of its own, because an undecided vote must not delay the events of the source.
+    async fn request_settlements(self: Arc<Self>, feed: Arc<Feed>, source_index: usize) {
+        let (mut numbers, mut number) = (feed.settlement_number.subscribe(), 0);
+        while let Ok(next_number) = numbers.wait_for(|next| *next > number).await.map(|next| *next) {
+            number = next_number;
+            let seats = feed.build_expected_seats(source_index);
+            let request = ReadEventLog { seats, after: Stamp(u64::MAX), limit: 0, settles_votes: true };
+            let is_settled = self.call_source(&feed, source_index, request).await.is_some();
+            {
+                let mut cache = feed.caches[source_index].lock();
+                cache.attempted_number = number;
+                if is_settled {
+                    cache.settled_number = number;
+                }
+            }
+            feed.answers.send_replace(());
+            tokio::time::sleep(MIN_READ_INTERVAL).await;
+        }
+    }
+
     async fn follow_log(self: Arc<Self>, feed: Arc<Feed>, source_index: usize) {
         let (cache, mut refresh_numbers) = (&feed.caches[source_index], feed.refresh_number.subscribe());
         // It outlives a refresh, because the cancellation of a peer request closes its connection.
@@ -243,6 +284,7 @@ impl Events {
                 seats: feed.build_expected_seats(source_index),
                 after,
                 limit: MAX_SLICE_LENGTH,
+                settles_votes: false,
             };
             let Some(slice) = self.call_source(&feed, source_index, request).await else {
                 cache.lock().failing_since.get_or_insert_with(Instant::now);

@@ -9,10 +9,9 @@ use refquorum_types::SEAT_COUNT;
 use super::Events;
 use super::cursor::{EventCursor, Positions};
 use super::duplicates::collect_candidates;
-use super::feed::Feed;
+use super::feed::{Feed, FeedHandle};
 use super::settlement::Settlement;
 use super::source::{LogSlice, ReadEventLog};
-use super::topology::Topology;
 use crate::event_log::clock::Stamp;
 use crate::event_log::event::Event;
 use crate::{Error, Result};
@@ -22,6 +21,16 @@ const MAX_PAGE_LENGTH: usize = 1000;
 const MIN_SLICE_LENGTH: usize = 64;
 /// See [`Positions::advance_positions`].
 const MAX_LAG: Duration = Duration::from_mins(10);
+
+/// A read of all reachable logs to their ends.
+pub(super) struct Refresh {
+    pub handle: Arc<FeedHandle>,
+    pub log_ends: Vec<Option<Stamp>>,
+    /// For each source, whether the votes that it had before the consumer's request were settled before the read.
+    pub is_settled: Vec<bool>,
+    /// The first [`Feed::settlement_number`] after the consumer's request.
+    pub settlement_number: Option<u64>,
+}
 
 pub(super) struct Page {
     pub events: Vec<Event>,
@@ -36,12 +45,14 @@ pub(super) struct Page {
 }
 
 impl Page {
-    /// Returns whether the cursor has passed the `log_ends` of a refresh, and the events of the votes that a start or a new
-    /// epoch has left on a majority of every group.
-    pub fn has_reached(&self, topology: &Topology, log_ends: &[Option<Stamp>]) -> bool {
+    /// Returns whether the cursor has passed the ends of `refresh`, and the events of all votes that a majority of every
+    /// group had before it. The three voters of an acknowledged change include one of that majority.
+    pub fn has_reached(&self, refresh: &Refresh) -> bool {
+        let Refresh { handle, log_ends, is_settled, .. } = refresh;
         self.ends.iter().zip(log_ends).all(|(end, log_end)| end.is_none() || end >= log_end)
-            && topology
-                .compute_majority_value(|index| log_ends[index].and(self.settled_stamps[index]).is_some())
+            && handle.feed.topology.compute_majority_value(|index| {
+                is_settled[index] && log_ends[index].and(self.settled_stamps[index]).is_some()
+            })
     }
 }
 
@@ -72,7 +83,12 @@ impl Events {
                 return Ok(SliceResult::Unavailable);
             }
         }
-        let request = ReadEventLog { seats: feed.build_expected_seats(source_index), after, limit };
+        let request = ReadEventLog {
+            seats: feed.build_expected_seats(source_index),
+            after,
+            limit,
+            settles_votes: false,
+        };
         Ok(match self.call_source_for_consumer(feed, source_index, request).await? {
             Some(slice) if positions.is_pruned(source_index, slice.pruned_stamp, slice.pruned_epoch) => {
                 SliceResult::Pruned

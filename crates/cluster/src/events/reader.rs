@@ -7,10 +7,12 @@ use futures_util::StreamExt;
 use refquorum_placement::ClusterMap;
 use refquorum_types::{ClusterVersion, NodeId, QUORUM_SIZE, RefName, RepositoryId, RepositoryName};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use super::cursor::Positions;
 use super::feed::{Feed, FeedHandle};
+use super::page::Refresh;
 use super::settlement::Settlement;
 use super::topology::get_topology_version;
 use super::{EventCursor, Events};
@@ -218,12 +220,11 @@ impl Events {
             return Ok(EventPage { events: Vec::new(), next_cursor, is_end: Some(true) });
         };
         let deadline = Instant::now() + timeout;
-        // The feed of the latest refresh, and the ends of its logs.
-        let mut refresh = None::<(Arc<FeedHandle>, Vec<Option<Stamp>>)>;
+        let mut refresh = None::<Refresh>;
         loop {
             let mut view_changes = self.context.membership.view_changes.subscribe();
             let handle = match &refresh {
-                Some((handle, _)) => handle.clone(),
+                Some(refresh) => refresh.handle.clone(),
                 None => self.open_cursor_feed(scope, &cursor).await?,
             };
             let (mut new_events, mut next_cursor) = (handle.feed.new_events.subscribe(), cursor.clone());
@@ -238,14 +239,13 @@ impl Events {
             let has_events = !page.events.is_empty();
             if has_events && timeout.is_zero() && !page.has_more && refresh.is_none() {
                 // The last page of a busy feed has events. Without a majority, it is still delivered.
-                refresh = self.refresh_feed(scope).await.ok();
+                refresh = self.settle_and_refresh_feed(scope, None).await.ok();
                 if refresh.is_some() {
                     continue;
                 }
             }
             cursor = next_cursor;
-            let is_end =
-                refresh.as_ref().is_some_and(|(_, ends)| page.has_reached(&handle.feed.topology, ends));
+            let is_end = refresh.as_ref().is_some_and(|refresh| page.has_reached(refresh));
             let (now, is_refreshed) = (Instant::now(), refresh.is_some());
             let is_overdue = now >= deadline + MAX_EXTRA_SCAN_TIME
                 && (page.has_more || (is_refreshed && page.has_majority));
@@ -256,14 +256,14 @@ impl Events {
             } else if is_refreshed && page.has_majority {
                 // The sources are still settling their votes.
                 tokio::time::sleep(SETTLEMENT_POLL_INTERVAL).await;
-                refresh = Some(self.refresh_feed(scope).await?);
+                refresh = Some(self.settle_and_refresh_feed(scope, refresh).await?);
             } else if is_refreshed || has_lost_majority(&handle.feed) {
                 return Err(self.build_no_majority_error());
             } else if now >= deadline && *scope != Scope::Cluster && read_settlement.is_none() {
                 return Ok(EventPage { events: Vec::new(), next_cursor: cursor, is_end: Some(false) });
             } else if now >= deadline {
                 // An empty page states that no acknowledged change is left, which the caches cannot tell.
-                refresh = Some(self.refresh_feed(scope).await?);
+                refresh = Some(self.settle_and_refresh_feed(scope, None).await?);
             } else {
                 tokio::select! {
                     biased;
@@ -320,14 +320,42 @@ impl Events {
         Ok(maps.all(|map| get_topology_version(&map, scope) < topology_version))
     }
 
+    /// The logs are read after the settlement, because a merge can supersede a vote without its event. Three other replicas
+    /// have recorded that event by then. The settlements for the `previous` refresh of the request still count.
+    async fn settle_and_refresh_feed(
+        self: &Arc<Self>,
+        scope: &Scope,
+        previous: Option<Refresh>,
+    ) -> Result<Refresh> {
+        if *scope != Scope::Cluster {
+            // This node has read all refs, and may be the only reachable one with the events of that read.
+            let (handle, log_ends) = self.refresh_feed(scope).await?;
+            let mut sources = handle.feed.topology.sources.iter().zip(&log_ends);
+            let has_own_log =
+                sources.any(|(source, end)| source.node == self.context.node_id && end.is_some());
+            let is_settled = vec![has_own_log; log_ends.len()];
+            return Ok(Refresh { handle, log_ends, is_settled, settlement_number: None });
+        }
+        let settled_handle = self.open_feed(scope)?;
+        let previous = previous.filter(|previous| Arc::ptr_eq(&previous.handle, &settled_handle));
+        let number = increment_number(&settled_handle.feed.settlement_number);
+        let min_number = previous.and_then(|previous| previous.settlement_number).unwrap_or(number);
+        let is_settled = wait_for_settlement(&settled_handle.feed, min_number, number).await;
+        let (handle, log_ends) = self.refresh_feed(scope).await?;
+        let (is_settled, settlement_number) = match Arc::ptr_eq(&handle, &settled_handle) {
+            true => (is_settled, Some(min_number)),
+            false => (vec![false; log_ends.len()], None),
+        };
+        Ok(Refresh { handle, log_ends, is_settled, settlement_number })
+    }
+
     /// Makes the feed of `scope` read all reachable logs to their ends, and returns those. Concurrent calls share requests.
     async fn refresh_feed(self: &Arc<Self>, scope: &Scope) -> Result<(Arc<FeedHandle>, Vec<Option<Stamp>>)> {
         let started_at = Instant::now();
         loop {
-            let (handle, mut number) = (self.open_feed(scope)?, 0);
+            let handle = self.open_feed(scope)?;
             let (feed, mut answers) = (&handle.feed, handle.feed.answers.subscribe());
-            feed.refresh_number
-                .send_modify(|last_number| (*last_number, number) = (*last_number + 1, *last_number + 1));
+            let number = increment_number(&feed.refresh_number);
             while Arc::ptr_eq(&handle, &self.open_feed(scope)?) {
                 let (mut ends, mut has_pending_source) = (Vec::new(), false);
                 for cache in feed.caches.iter().map(|cache| cache.lock()) {
@@ -352,6 +380,32 @@ impl Events {
                 _ = tokio::time::timeout(MAP_POLL_INTERVAL, answers.changed()).await;
             }
         }
+    }
+}
+
+/// Returns the new value.
+fn increment_number(sender: &watch::Sender<u64>) -> u64 {
+    let mut number = 0;
+    sender.send_modify(|last_number| (*last_number, number) = (*last_number + 1, *last_number + 1));
+    number
+}
+
+/// Returns for each source whether it has settled its votes for `min_number` or a later one. Waits for a majority of every
+/// group while the pending requests for `last_number` can complete one, for at most [`MAJORITY_TIMEOUT`].
+async fn wait_for_settlement(feed: &Feed, min_number: u64, last_number: u64) -> Vec<bool> {
+    let (deadline, mut answers) = (Instant::now() + MAJORITY_TIMEOUT, feed.answers.subscribe());
+    loop {
+        let caches = feed.caches.iter().map(|cache| cache.lock());
+        let (is_settled, is_pending): (Vec<_>, Vec<_>) = caches
+            .map(|cache| (cache.settled_number >= min_number, cache.attempted_number < last_number))
+            .unzip();
+        if feed.topology.compute_majority_value(|index| is_settled[index])
+            || !feed.topology.compute_majority_value(|index| is_settled[index] || is_pending[index])
+            || Instant::now() >= deadline
+        {
+            return is_settled;
+        }
+        _ = timeout_at(deadline, answers.changed()).await;
     }
 }
 

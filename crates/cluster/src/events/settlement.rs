@@ -1,14 +1,15 @@
-//! Decides the votes that a replica has stored. After a crash or a seat copy, only votes may be left of an acknowledged
-//! update. It has no event until a read settles them, and the cluster's feed reads no repository.
+//! Decides the votes of this node. After a crash or a seat copy, or without its coordinator, only votes may be left of an
+//! acknowledged update. It has no event until a read settles them, and the cluster's feed reads no repository.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use refquorum_replication::Selector;
-use refquorum_types::{Epoch, GroupId};
+use refquorum_types::{Epoch, GroupId, RepositoryId};
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
@@ -16,6 +17,7 @@ use super::Events;
 use crate::event_log::clock::Stamp;
 use crate::job::{Job, JobResult, NextStep};
 use crate::replica_host::ReadOptions;
+use crate::rpc::RpcResult;
 use crate::tables::registers::records::list_voted_repositories;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -64,6 +66,27 @@ impl Events {
         groups.iter().map(get_settlement).reduce(combine).unwrap_or_default()
     }
 
+    /// Returns once each vote that this node had for `repository` is superseded.
+    async fn settle_repository(&self, repository: &RepositoryId) -> RpcResult<()> {
+        if self.context.membership.get_acceptor_seats(repository).is_none() {
+            return Ok(());
+        }
+        let handle = self.replicas.open_replica(repository).await?;
+        if handle.get_divergence().is_none() {
+            let selectors = smallvec![Selector::Prefix("".into())];
+            self.replicas.read_registers(&handle, selectors, ReadOptions::WAITING, Vec::new()).await?;
+        }
+        Ok(())
+    }
+
+    /// Settles the present votes in the sorted `groups`, except for the stored ones of a replica that this process has
+    /// never loaded. A [`Settlement`] covers those.
+    pub(super) async fn settle_recent_votes(&self, groups: &[(GroupId, Epoch)]) -> RpcResult<()> {
+        let mut repositories = self.replicas.table.list_voted_repositories();
+        repositories.retain(|id| groups.binary_search_by_key(&id.group, |(group, _)| *group).is_ok());
+        join_all(repositories.iter().map(|id| self.settle_repository(id))).await.into_iter().collect()
+    }
+
     /// Repeats the search twice per maximum lag, because the positions of absent nodes wait for it.
     pub(super) async fn settle_votes(self: &Arc<Self>, _: &mut Job) -> JobResult {
         let mut result: JobResult = Ok(NextStep::After(POLL_INTERVAL));
@@ -87,17 +110,8 @@ impl Events {
                 self.context.run_blocking(move || list_voted_repositories(&storage, group)).await?;
             let mut is_settled = true;
             for repository in repositories {
-                let handle = self.replicas.open_replica(&repository).await?;
-                if handle.get_divergence().is_some()
-                    || self.context.membership.get_voting_seats(&repository).is_none()
-                {
-                    continue;
-                }
-                let selectors = smallvec![Selector::Prefix("".into())];
-                if let Err(error) =
-                    self.replicas.read_registers(&handle, selectors, ReadOptions::WAITING, Vec::new()).await
-                {
-                    (result, is_settled) = (Err(error.into()), false);
+                if let Err(error) = self.settle_repository(&repository).await {
+                    (result, is_settled) = (Err(error), false);
                 }
             }
             if is_settled {

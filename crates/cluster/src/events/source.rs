@@ -64,6 +64,9 @@ pub(super) struct ReadEventLog {
     pub seats: ExpectedSeats,
     pub after: Stamp,
     pub limit: usize,
+    /// Makes the receiver settle its votes first. Release 0.7.0 ignores it.
+    #[serde(with = "refquorum_types::added_field")]
+    pub settles_votes: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -99,10 +102,13 @@ impl Rpc for ReadEventLog {
     type Response = LogSlice;
 
     async fn execute(self, service: &Arc<Events>, _caller: NodeId) -> RpcResult<LogSlice> {
-        let (Self { seats, after, limit }, context) = (self, &service.context);
+        let (Self { seats, after, limit, settles_votes }, context) = (self, &service.context);
         let is_cluster_scope = seats.scope == Scope::Cluster;
         service.has_cluster_reader.fetch_or(is_cluster_scope, Ordering::Relaxed);
         let groups = seats.check_seats(service)?;
+        if settles_votes {
+            service.settle_recent_votes(&groups).await?;
+        }
         let settlement =
             if is_cluster_scope { service.combine_settlements(&groups) } else { Settlement::default() };
         let mut end = context.event_log.clock.allocate_durable_stamp().await;

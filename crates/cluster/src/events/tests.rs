@@ -166,7 +166,7 @@ async fn source_omits_the_events_of_a_group_in_which_it_does_not_vote() {
     }
     let epoch_hash = compute_epoch_hash(&context.membership.list_voting_groups());
     let seats = ExpectedSeats { scope: Scope::Cluster, epoch_hash, copy_epoch: None };
-    let slice = ReadEventLog { seats, after: Stamp(0), limit: 100 }
+    let slice = ReadEventLog { seats, after: Stamp(0), limit: 100, settles_votes: false }
         .execute(&cluster.events, context.node_id)
         .await
         .unwrap();

@@ -394,8 +394,11 @@ impl ReplicaHost {
                 replica.get_divergence().cloned(),
             )
         };
-        let previous_summary = summarize_view(&replica);
+        let (previous_summary, had_votes) = (summarize_view(&replica), replica.has_votes());
         let result = action(&mut replica);
+        if replica.has_votes() != had_votes {
+            self.table.record_votes(&handle.id, !had_votes);
+        }
         let mut outdated_view = None;
         if summarize_view(&replica) != previous_summary {
             let view = ReplicaView::new(&replica);

@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use foldhash::HashMap;
 use foldhash::fast::RandomState;
+use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use refquorum_replication::{Divergence, Registers, Replica};
 use refquorum_storage::{ObjectStore, SpinningMutex};
@@ -114,18 +114,47 @@ type Shard = RwLock<HashMap<RepositoryId, Arc<ReplicaHandle>>>;
 
 pub(crate) struct ReplicaTable {
     shards: [Shard; SHARD_COUNT],
+    /// The replicas that have a vote, also after they are unloaded. It omits those that this process has never loaded.
+    voted_repositories: [Mutex<HashSet<RepositoryId>>; SHARD_COUNT],
     hasher: RandomState,
 }
 
 impl Default for ReplicaTable {
     fn default() -> Self {
-        Self { shards: std::array::from_fn(|_| Shard::default()), hasher: RandomState::default() }
+        Self {
+            shards: std::array::from_fn(|_| Shard::default()),
+            voted_repositories: std::array::from_fn(|_| Mutex::default()),
+            hasher: RandomState::default(),
+        }
     }
 }
 
 impl ReplicaTable {
+    fn get_shard_index(&self, repository: &RepositoryId) -> usize {
+        self.hasher.hash_one(repository) as usize % SHARD_COUNT
+    }
+
     fn get_shard(&self, repository: &RepositoryId) -> &Shard {
-        &self.shards[self.hasher.hash_one(repository) as usize % SHARD_COUNT]
+        &self.shards[self.get_shard_index(repository)]
+    }
+
+    /// Must precede the messages of the step that has changed `has_votes`.
+    pub(super) fn record_votes(&self, repository: &RepositoryId, has_votes: bool) {
+        let mut repositories = self.voted_repositories[self.get_shard_index(repository)].lock();
+        match has_votes {
+            true => repositories.insert(repository.clone()),
+            false => repositories.remove(repository),
+        };
+    }
+
+    /// Returns the replicas that have a vote, sorted, among those that this process has loaded at any time.
+    pub fn list_voted_repositories(&self) -> Vec<RepositoryId> {
+        let mut repositories = Vec::new();
+        for shard in &self.voted_repositories {
+            repositories.extend(shard.lock().iter().cloned());
+        }
+        repositories.sort_unstable();
+        repositories
     }
 
     /// Returns the replica if it is in memory. This does not count as a use.
@@ -200,6 +229,7 @@ impl ReplicaHost {
             }
             let replica = Replica::new(host, self.settings.clone(), state);
             *handle.view.write() = ReplicaView::new(&replica);
+            self.table.record_votes(&handle.id, replica.has_votes());
             Mutex::new(replica)
         });
         Ok(true)

@@ -314,3 +314,59 @@ fn holder_with_a_fast_clock_keeps_an_event_until_three_replicas_have_observed_it
         Ok(())
     });
 }
+
+#[test]
+fn cluster_feed_ends_after_the_update_of_a_coordinator_in_a_partial_partition() {
+    check_end_after_undecided_update(false);
+}
+
+#[test]
+fn cluster_feed_ends_after_the_update_of_a_coordinator_that_has_just_stopped_beside_a_dead_node() {
+    check_end_after_undecided_update(true);
+}
+
+/// Only far-1 learns that its update has committed, and east-1 cannot read the log of far-1.
+fn check_end_after_undecided_update(stops_coordinator: bool) {
+    run_sequence(&[], 1, async move |simulation| {
+        let read_page = async |cursor| {
+            let read = run_command(simulation.get_machine("east-1"), async move |cluster| {
+                cluster.events.read_cluster_events(cursor, Duration::ZERO, None).await
+            });
+            read.await.unwrap()
+        };
+        if stops_coordinator {
+            simulation.get_machine("east-2").kill_process();
+        } else {
+            let [far_node, east_nodes @ ..] = ["far-1", "east-1", "east-2"].map(NodeId::from_name);
+            simulation.block_links(|sender, receiver| {
+                [sender, receiver].contains(&far_node)
+                    && east_nodes.iter().any(|node| [sender, receiver].contains(node))
+            });
+        }
+        sleep(REACTION_TIME).await;
+        let mut page = read_page(Some(read_page(None).await.next_cursor)).await;
+        simulation.set_loss_filter(|_, receiver, message| {
+            receiver != "far-1"
+                && matches!(
+                    message,
+                    Message::Accepted { .. } | Message::Commit { .. } | Message::BarrierReply(_)
+                )
+        });
+        let oid = simulation.push_commit("far-1", REPOSITORY, false).await?;
+        if stops_coordinator {
+            simulation.get_machine("far-1").kill_process();
+        }
+        simulation.clear_loss_filter();
+        let (started_at, mut oids) = (Instant::now(), Vec::new());
+        loop {
+            page = read_page(Some(page.next_cursor)).await;
+            oids.extend(page.events.iter().filter_map(|event| Some(event.oid?.to_string())));
+            assert!(started_at.elapsed() < Duration::from_secs(3), "elapsed={:?}", started_at.elapsed());
+            if page.is_end() {
+                break;
+            }
+        }
+        assert!(oids.contains(&oid), "oids={oids:?}, expected={oid}");
+        Ok(())
+    });
+}
