@@ -112,8 +112,9 @@ impl ReplicaHost {
             self.deliver_message(&handle, sender, envelope, attachment);
             return Ok(());
         }
-        // The sender repeats its barrier, so each reply extends its timeout until the load ends.
-        if is_current && matches!(envelope.message, Message::Barrier(_)) {
+        // The sender repeats its request, so each reply extends its timeout until the load ends. An endorsed update
+        // begins with a Prepare, and every other request with a barrier.
+        if is_current && matches!(envelope.message, Message::Barrier(_) | Message::Prepare { .. }) {
             let handle = self.get_or_insert_handle(&envelope.repository);
             self.send_message(&handle, &[sender], epoch, Message::Loading, Bytes::new());
             self.context.transport.flush();

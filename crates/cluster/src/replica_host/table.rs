@@ -372,4 +372,25 @@ mod tests {
         drop(load_guards);
         read.await.unwrap();
     }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn update_without_a_barrier_waits_for_loading_peers() {
+        use refquorum_replication::{Command, UpdateOutcome, UpdateRequest, Value};
+        let nodes = TestNode::start_cluster().await;
+        let key = RepositoryKey::Git { object_format: ObjectFormat::Sha1, serial: [1; 12] };
+        let (repository, replicas) = (RepositoryId { group: GroupId(0), key }, &nodes[0].cluster.replicas);
+        let peer_handles: Vec<_> =
+            nodes[1..].iter().map(|node| node.cluster.replicas.get_or_insert_handle(&repository)).collect();
+        let load_guards = join_all(peer_handles.iter().map(|handle| handle.load_lock.lock())).await;
+
+        let handle = replicas.open_replica(&repository).await.unwrap();
+        let name = refquorum_types::RefName::from_trusted("refs/.test");
+        let commands = vec![Command { name, expected: None, new: Some(Value::Data("value".into())) }];
+        let request = UpdateRequest { commands, ..UpdateRequest::default() };
+        let mut update = std::pin::pin!(replicas.update_registers(&handle, request));
+        let early_result = tokio::time::timeout(2 * replicas.settings.request_timeout, &mut update).await;
+        assert_eq!(early_result.ok(), None);
+        drop(load_guards);
+        assert_eq!(update.await, UpdateOutcome::Committed);
+    }
 }
