@@ -30,7 +30,7 @@ use crate::cluster_view::Membership;
 use crate::cluster_view::health::Health;
 use crate::cluster_view::peer_load::PeerLoads;
 use crate::cluster_view::relays::{MajorityCache, PeerConnectivity};
-use crate::disk_stall::LogProgress;
+use crate::disk_stall::DiskProgress;
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::{BlockingPool, Environment, Executor, PeerNetwork, TaskHandle};
 use crate::event_log::EventLog;
@@ -89,7 +89,7 @@ pub struct NodeContext {
     pub(crate) majority_cache: MajorityCache,
     pub(crate) peer_loads: PeerLoads,
     pub(crate) peer_connections: PeerConnections,
-    pub(crate) log_progress: LogProgress,
+    pub(crate) disk_progress: DiskProgress,
     pub(crate) diverged_names: DivergedNames,
     pub(crate) incomplete_replicas: IncompleteReplicas,
     pub(crate) ballot_clock: BallotClock,
@@ -145,7 +145,7 @@ impl NodeContext {
             majority_cache: MajorityCache::default(),
             peer_loads: PeerLoads::default(),
             peer_connections: PeerConnections::default(),
-            log_progress: LogProgress::default(),
+            disk_progress: DiskProgress::default(),
             key_fingerprints: ArcSwap::default(),
             counters: Counters::default(),
             jobs: JobRegistry::default(),
@@ -225,7 +225,7 @@ impl NodeContext {
     }
 
     /// Refuses new writes while the disk is behind.
-    pub(crate) fn check_load(&self) -> Result<()> {
+    pub fn check_load(&self) -> Result<()> {
         if self.storage.is_overloaded() {
             let backlog_bytes = self.storage.get_backlog_bytes();
             return Err(Error::Overloaded(format!("the disk of this node is {backlog_bytes} bytes behind")));

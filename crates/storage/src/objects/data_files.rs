@@ -15,6 +15,7 @@ use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 use refquorum_git::TemporaryFile;
 
+use super::read_progress::ReadProgress;
 use super::shared_file::SharedFile;
 use crate::StorageOptions;
 use crate::background::{Signal, WRITEBACK_BYTES, WritebackCursor};
@@ -61,6 +62,7 @@ pub struct DataFiles {
     pub hidden_files: RwLock<HashMap<u64, HiddenState>>,
     /// A record that allocates from it is appended under this lock.
     pub shared_file: Mutex<SharedFile>,
+    pub read_progress: ReadProgress,
     pub compaction_signal: Signal,
     pub compaction_lock: BlockingLock,
     /// Shared by packing and the collections that delete several batches. Background compaction waits for them,
@@ -81,6 +83,7 @@ impl DataFiles {
             directory: directory.into(),
             next_file: AtomicU64::new(0),
             unchecked_file_bound: AtomicU64::new(0),
+            read_progress: ReadProgress::default(),
             descriptors: Cache::new(MAX_OPEN_FILE_COUNT),
             retained_files: Mutex::default(),
             released_files: Mutex::default(),
@@ -262,7 +265,9 @@ impl DataFiles {
     }
 
     pub fn read_data(&self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        repeat_failed_read(|| self.open_file(file)?.read_exact_at(buffer, offset))
+        repeat_failed_read(|| {
+            self.read_progress.track_read(|| self.open_file(file)?.read_exact_at(buffer, offset))
+        })
     }
 
     pub fn delete_file(&self, file: u64) -> io::Result<()> {

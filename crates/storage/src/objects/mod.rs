@@ -18,6 +18,7 @@ mod insert;
 mod overlay;
 mod packed;
 mod pin;
+mod read_progress;
 mod reencoding;
 mod registry;
 mod removal;
@@ -317,7 +318,9 @@ impl EntryScanner for ObjectStore {
     }
 
     fn read_file(&self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        std::os::unix::fs::FileExt::read_at(&*self.engine.data_files.open_file(file)?, buffer, offset)
+        let files = &self.engine.data_files;
+        let read = || std::os::unix::fs::FileExt::read_at(&*files.open_file(file)?, buffer, offset);
+        files.read_progress.track_read(read)
     }
 }
 
