@@ -32,6 +32,7 @@ mod erasure_races;
 mod events;
 mod evicted_receipts;
 mod export_generations;
+mod failover;
 mod failures;
 mod fetch;
 mod follow_tags;

@@ -63,7 +63,7 @@ pub use object_transfer::attachment::MAX_INLINE_PACK_SIZE;
 pub use object_transfer::pack_stream::PackStreams;
 pub use object_transfer::repair::wait_for_index_damage;
 pub use peer_connections::{ConnectionPermit, ConnectionUse};
-pub use proxy::{Forwarded, Proxy, ProxyHandler, ProxyLimit, UndeclaredWrite};
+pub use proxy::{Forwarded, LostNodes, Proxy, ProxyHandler, ProxyLimit, UndeclaredWrite};
 pub use recovery::command::{RecoveryReport, RelatedRefsChoice};
 pub use recovery::unreadable_refs::{RelatedRef, UnreadableRef};
 pub use refquorum_membership::token_id;

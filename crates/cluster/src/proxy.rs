@@ -3,6 +3,8 @@
 //! A replica that has just stopped must not hold a request until its heartbeats are missed. So a slow request
 //! makes the sender probe the replica, and move on if it is silent. `intents.rs` makes that safe for a write.
 
+mod lost_nodes;
+
 use std::sync::{Arc, OnceLock};
 
 use http::header::RETRY_AFTER;
@@ -13,6 +15,7 @@ use refquorum_transport::{Body, BoxFuture, ProxiedRequest, RequestError, ShortRe
 use refquorum_types::{NodeId, ObjectId, RefName};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+pub use self::lost_nodes::LostNodes;
 use crate::environment::Executor;
 use crate::object_transfer::ObjectTransfer;
 use crate::replica_host::intents::Intents;
@@ -23,7 +26,7 @@ const ATTEMPT_HEADER: HeaderName = HeaderName::from_static("refquorum-attempt");
 /// Marks a proxied client request, and counts the nodes that it has passed.
 pub(crate) const HOP_COUNT_HEADER: HeaderName = HeaderName::from_static("refquorum-hop-count");
 /// One hop reaches the name's group, one a renamed repository's group, and one a current replica.
-const MAX_HOP_COUNT: u8 = 3;
+pub(crate) const MAX_HOP_COUNT: u8 = 3;
 
 /// A proxied request holds memory, and possibly a peer connection, until its response. Further ones are refused.
 const MAX_PROXIED_COUNT: usize = 4096;
@@ -51,7 +54,10 @@ impl ProxyLimit {
 
 /// The extension of a write whose receiver declares no transaction. Without a response, its outcome is unknown.
 #[derive(Clone, Copy)]
-pub struct UndeclaredWrite;
+pub struct UndeclaredWrite {
+    /// A receipt limits all attempts of the write to one effect, so it may be sent again after an unknown outcome.
+    pub has_receipt: bool,
+}
 
 /// Serves the client requests that peers have proxied.
 pub trait ProxyHandler: Send + Sync {
@@ -139,7 +145,7 @@ impl Proxy {
     /// Proxies a client request, which has passed `hop_count` nodes before this one, to the first of `nodes`.
     /// A write that a peer has proxied keeps its [`ProxiedWrite`] extension.
     ///
-    /// After [`Error::NoQuorum`] the caller may try the remaining nodes. Only a write can fail with
+    /// After [`Error::NoQuorum`] the caller may try the remaining nodes, with the same `lost_nodes`. Only a write can fail with
     /// [`Error::OutcomeUnknown`].
     pub async fn forward_request(
         &self,
@@ -147,6 +153,7 @@ impl Proxy {
         mut request: Request<Body>,
         hop_count: u8,
         is_write: bool,
+        lost_nodes: &LostNodes,
     ) -> Result<Forwarded> {
         let Some(&node) = nodes.first().filter(|_| hop_count < MAX_HOP_COUNT) else {
             return Err(self
@@ -158,12 +165,17 @@ impl Proxy {
         if is_in_reserve(&node) && !nodes.iter().all(is_in_reserve) {
             return Err(Error::NoQuorum(format!("the replica on node {node} has low disk space")));
         }
+        let next_nodes = &nodes[1..];
+        lost_nodes.check_target(&self.context, node, next_nodes).await?;
+        lost_nodes.insert_header(request.headers_mut());
         let _permit = self.limit.take_permit()?;
         let connection_use = request.extensions().get().copied().unwrap_or_default();
         let needs_connection = request.extensions().get::<ShortRequest>().is_none();
         let connection_permit =
             needs_connection.then(|| self.context.reserve_peer_connection(connection_use)).transpose()?;
-        let is_undeclared = request.extensions().get::<UndeclaredWrite>().is_some();
+        let undeclared_write = request.extensions().get::<UndeclaredWrite>().copied();
+        let has_alternative = !next_nodes.is_empty();
+        let may_continue = has_alternative && undeclared_write.is_none_or(|write| write.has_receipt);
         self.context.counters.forwarded_requests.inc();
         request.extensions_mut().insert(ProxiedRequest);
         request.headers_mut().insert(HOP_COUNT_HEADER, HeaderValue::from(u16::from(hop_count) + 1));
@@ -174,23 +186,30 @@ impl Proxy {
         let reason = tokio::select! {
             biased;
             result = self.send_request(node, request) => match result {
-                Ok(response) if !needs_connection => return Ok(Forwarded::Response(response)),
-                Ok(response) => {
+                Ok(mut response) => {
+                    lost_nodes.take_header(response.headers_mut());
+                    if !needs_connection {
+                        return Ok(Forwarded::Response(response));
+                    }
                     // The closure holds the permit until the body is dropped. `map_frame` would lose the size hint.
                     let hold_permit = move |error| (error, &connection_permit).0;
                     return Ok(Forwarded::Response(response.map(|body| box_body(body.map_err(hold_permit)))));
                 }
                 Err(error) if !error.may_have_been_sent() => return Err(Error::NoQuorum(error.to_string())),
-                Err(error) => error.to_string(),
+                Err(error) => {
+                    lost_nodes.record_loss(node, next_nodes);
+                    error.to_string()
+                }
             },
-            false = self.context.probe_after_delay(node), if nodes.len() > 1 => {
+            true = lost_nodes.should_abandon_node(&self.context, node, next_nodes, next_nodes), if may_continue => {
+                lost_nodes.record_loss(node, next_nodes);
                 format!("the replica on node {node} does not answer")
             }
-            () = self.context.peer_connectivity.wait_for_stalled_disk(node), if nodes.len() > 1 => {
+            () = self.context.peer_connectivity.wait_for_stalled_disk(node), if has_alternative => {
                 format!("the disk of node {node} is stalled")
             }
         };
-        if is_undeclared {
+        if undeclared_write.is_some() {
             return Err(Error::OutcomeUnknown(reason));
         }
         // A replica declares a transaction only after its previous one has failed, so at most one commits.

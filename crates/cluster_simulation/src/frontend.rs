@@ -9,8 +9,8 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use refquorum_check::history::{Refs, Rejection, Request, Response, Update, matches_pattern};
 use refquorum_cluster::{
-    Cluster, Credential, Error, Forwarded, ProxiedWrite, ProxyHandler, PurgeScope, RefError, RefUpdate,
-    Repository, RepositorySettings, Result, Selector, Writer,
+    Cluster, Credential, Error, Forwarded, LostNodes, ProxiedWrite, ProxyHandler, PurgeScope, RefError,
+    RefUpdate, Repository, RepositorySettings, Result, Selector, Writer,
 };
 use refquorum_git::object::visit_links;
 use refquorum_git::{PackData, hash_object};
@@ -27,6 +27,7 @@ use crate::random::choose_item;
 /// Only damaged files excuse such an error.
 pub const INTERNAL_ERROR_PREFIX: &str = "internal error: ";
 const MAX_ATTEMPT_COUNT: usize = 3;
+const MAX_RETRY_COUNT: usize = 2;
 const HISTORY_PAGE_LENGTHS: [usize; 3] = [1, 4, 250];
 const MAX_LISTED_REPOSITORY_COUNT: usize = 1000;
 
@@ -72,9 +73,13 @@ impl ProxyHandler for Frontend {
     ) -> BoxFuture<'static, http::Response<Body>> {
         let cluster = self.0.upgrade().expect("the node calls its handler");
         let origin = Origin { hop_count, proxied_write: request.extensions().get().copied() };
+        let ((mut head, body), lost_nodes) = (request.into_parts(), LostNodes::default());
+        lost_nodes.take_header(&mut head.headers);
         Box::pin(async move {
-            let response = serve_call(&cluster, &decode_body(request.into_body()).await, origin).await;
-            http::Response::new(create_full_body(encode_value(&response)))
+            let response = serve_with_losses(&cluster, &decode_body(body).await, origin, &lost_nodes).await;
+            let mut response = http::Response::new(create_full_body(encode_value(&response)));
+            lost_nodes.insert_header(response.headers_mut());
+            response
         })
     }
 
@@ -84,14 +89,23 @@ impl ProxyHandler for Frontend {
 }
 
 pub async fn serve_call(cluster: &Cluster, call: &Call, origin: Origin) -> Response {
+    serve_with_losses(cluster, call, origin, &LostNodes::default()).await
+}
+
+async fn serve_with_losses(
+    cluster: &Cluster,
+    call: &Call,
+    origin: Origin,
+    lost_nodes: &LostNodes,
+) -> Response {
     let mut result = Err(Error::Moved);
     for _ in 0..MAX_ATTEMPT_COUNT {
         if let Err(Error::Moved) = result {
-            result = execute_call(cluster, call, origin).await;
+            result = execute_call(cluster, call, origin, lost_nodes).await;
         }
     }
     if let Err(Error::Elsewhere(nodes)) = &result {
-        result = forward_call(cluster, call, origin, nodes).await;
+        result = forward_call(cluster, call, origin, nodes, lost_nodes).await;
     }
     result.unwrap_or_else(|error| {
         let message = error.to_string();
@@ -114,32 +128,57 @@ pub async fn serve_call(cluster: &Cluster, call: &Call, origin: Origin) -> Respo
     })
 }
 
-async fn forward_call(cluster: &Cluster, call: &Call, origin: Origin, nodes: &[NodeId]) -> Result<Response> {
-    let mut last_error = Error::Elsewhere(Vec::new());
+/// Follows the rules of the server's function of this name.
+async fn forward_call(
+    cluster: &Cluster,
+    call: &Call,
+    origin: Origin,
+    nodes: &[NodeId],
+    lost_nodes: &LostNodes,
+) -> Result<Response> {
+    let (is_landing, is_write) = (matches!(call.request, Request::LandChange(_)), !call.request.is_read());
+    let (mut result, mut unknown_error, mut refusal_count) = (Err(Error::Elsewhere(Vec::new())), None, 0);
     for index in 0..nodes.len() {
         let mut request = http::Request::new(create_full_body(encode_value(call)));
         origin.proxied_write.into_iter().for_each(|write| _ = request.extensions_mut().insert(write));
-        if matches!(call.request, Request::LandChange(_)) {
-            request.extensions_mut().insert(refquorum_cluster::UndeclaredWrite);
+        if is_landing {
+            request.extensions_mut().insert(refquorum_cluster::UndeclaredWrite { has_receipt: true });
         }
-        let is_write = !call.request.is_read();
-        last_error =
-            match cluster.proxy.forward_request(&nodes[index..], request, origin.hop_count, is_write).await {
-                Ok(Forwarded::Response(response)) if response.status().is_success() => {
-                    return Ok(decode_body(response.into_body()).await);
-                }
-                Ok(Forwarded::Response(response)) => {
-                    return Ok(Response::Refused(response.status().to_string()));
-                }
-                Ok(Forwarded::Committed(_)) => return Ok(Response::Success),
-                Err(error @ Error::NoQuorum(_)) => error,
-                Err(error) => return Err(error),
-            };
+        let attempt =
+            cluster.proxy.forward_request(&nodes[index..], request, origin.hop_count, is_write, lost_nodes);
+        result = match attempt.await {
+            Ok(Forwarded::Response(response)) if response.status().is_success() => {
+                Ok(decode_body(response.into_body()).await)
+            }
+            Ok(Forwarded::Response(response)) => Ok(Response::Refused(response.status().to_string())),
+            Ok(Forwarded::Committed(_)) => Ok(Response::Success),
+            Err(error @ Error::OutcomeUnknown(_)) if is_landing => {
+                unknown_error = Some(error);
+                continue;
+            }
+            Err(error) => Err(error),
+        };
+        match &result {
+            Ok(Response::Refused(message))
+                if message.starts_with("no quorum")
+                    && refusal_count < MAX_RETRY_COUNT
+                    && cluster.context.may_retry_refusal(&nodes[index + 1..]) =>
+            {
+                refusal_count += 1;
+            }
+            Err(Error::NoQuorum(_)) => {}
+            _ => break,
+        }
     }
-    Err(last_error)
+    unknown_error.filter(|_| !matches!(result, Ok(Response::Landed(_)))).map_or(result, Err)
 }
 
-async fn execute_call(cluster: &Cluster, call: &Call, origin: Origin) -> Result<Response> {
+async fn execute_call(
+    cluster: &Cluster,
+    call: &Call,
+    origin: Origin,
+    lost_nodes: &LostNodes,
+) -> Result<Response> {
     let parse_name = |name: &str| RepositoryName::parse_str(name).expect("the workload sends valid names");
     let (repositories, name) = (&cluster.repositories, &parse_name(&call.repository));
     let open_repository = async || repositories.open_repository(name, origin.hop_count).await;
@@ -188,7 +227,7 @@ async fn execute_call(cluster: &Cluster, call: &Call, origin: Origin) -> Result<
             let mut repository = open_repository().await?;
             repository.check_current()?;
             let pack = receive_pack(cluster, &mut repository, call, false).await?;
-            return land_change(cluster, &repository, change, pack).await;
+            return land_change(cluster, &repository, change, pack, lost_nodes).await;
         }
         Request::ReadLog { ref_name } => return read_branch_log(&open_repository().await?, ref_name).await,
         Request::Fetch { oid, .. } => return read_closure(open_repository().await?, parse_oid(oid)).await,

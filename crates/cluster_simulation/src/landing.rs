@@ -7,7 +7,9 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use refquorum_check::history::{Change, Rejection, Request, Response};
 use refquorum_check::landing::{REPOSITORY_SUFFIX, create_change, create_direct_push, read_log};
-use refquorum_cluster::{Cluster, Credential, LandingRequest, LandingResult, Repository, Result, Writer};
+use refquorum_cluster::{
+    Cluster, Credential, LandingRequest, LandingResult, LostNodes, Repository, Result, Writer,
+};
 use refquorum_git::PackData;
 use refquorum_git::merge::{self, LandingMethod};
 use refquorum_simulation::Violation;
@@ -34,6 +36,7 @@ pub async fn land_change(
     repository: &Repository,
     change: &Change,
     pack: Option<PackData>,
+    lost_nodes: &LostNodes,
 ) -> Result<Response> {
     let (method, message) = match &*change.method {
         "rebase" => (LandingMethod::Rebase, None),
@@ -47,7 +50,7 @@ pub async fn land_change(
         key_digest: None,
     };
     let writer = Writer::new(Credential::for_node(), None);
-    Ok(match cluster.landings.land_change(repository, writer, request, pack).await? {
+    Ok(match cluster.landings.land_change(repository, writer, request, pack, lost_nodes).await? {
         LandingResult::Landed { new_oid: oid, .. }
         | LandingResult::Skipped { new_oid: oid, .. }
         | LandingResult::Unchanged(oid) => Response::Landed(oid.to_string()),

@@ -4,13 +4,14 @@ use std::borrow::Cow;
 use std::fmt::Display;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http::request::Parts;
 use http::{HeaderName, HeaderValue};
 use percent_encoding::percent_decode_str;
-use refquorum_cluster::{Credential, Repository, Writer};
+use refquorum_cluster::{Credential, LostNodes, Repository, Writer};
 use refquorum_git::upload_pack::ProtocolVersion;
 use refquorum_types::RepositoryName;
 use serde::de::DeserializeOwned;
@@ -60,6 +61,16 @@ impl RequestId {
     }
 }
 
+/// What decides whether a request continues on another node. The response to a peer reports it.
+#[derive(Default)]
+pub(crate) struct Failover {
+    pub lost_nodes: LostNodes,
+    /// The request has had no effect, and another replica may be able to serve it.
+    pub is_refused: AtomicBool,
+    /// A write with a receipt has succeeded. The status of a push does not tell that.
+    pub has_succeeded: AtomicBool,
+}
+
 pub(crate) struct Call<'a> {
     pub server: &'a Arc<Server>,
     pub head: &'a Parts,
@@ -67,6 +78,7 @@ pub(crate) struct Call<'a> {
     pub request_id: RequestId,
     /// The number of other nodes that the request has passed.
     pub hop_count: u8,
+    pub failover: &'a Failover,
     /// Skips the expiry checks on a node that a peer has called, and once the commands of a push have arrived.
     pub credential: Credential,
     pub received_at: Instant,

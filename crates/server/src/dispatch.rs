@@ -21,12 +21,12 @@ use crate::api::{
 use crate::audit_log::{annotate_request, start_audit_record};
 use crate::body::RequestBody;
 use crate::call::{
-    Call, MAX_ATTEMPT_COUNT, Origin, REQUEST_ID_HEADER, RequestId, confirm_answer, get_protocol_version,
-    parse_repository_name, redirect_after_damage,
+    Call, Failover, MAX_ATTEMPT_COUNT, Origin, REQUEST_ID_HEADER, RequestId, confirm_answer,
+    get_protocol_version, parse_repository_name, redirect_after_damage,
 };
 use crate::error::{Error, Result};
 use crate::idempotency::convert_refusal;
-use crate::proxy::{OVERLOAD_HEADER, reserve_peer_connection};
+use crate::proxy::{OVERLOAD_HEADER, cache_peer_entry, reserve_peer_connection};
 use crate::read_batch::ReadBatch;
 use crate::request_rates::estimate_cost;
 use crate::response::{Response, TEXT_TYPE, build_error_response, build_ok_response, disable_keep_alive};
@@ -60,6 +60,11 @@ pub(crate) async fn handle_request(
     let request_id = request_id
         .and_then(|id| RequestId::parse_bytes(id.as_bytes()))
         .unwrap_or_else(RequestId::generate_new);
+    let failover = Failover::default();
+    if let Origin::Peer { .. } = origin {
+        failover.lost_nodes.take_header(&mut head.headers);
+        cache_peer_entry(server, &head);
+    }
 
     let route = Route::parse_request(&head.method, head.uri.path(), head.uri.query());
     if let Origin::Client(connection) = origin {
@@ -70,14 +75,16 @@ pub(crate) async fn handle_request(
         head.extensions.insert(record);
     }
     let (class, result) = match route {
-        Ok(route) => {
-            (route.get_spec().class, serve_route(server, route, &head, &mut body, origin, request_id).await)
-        }
+        Ok(route) => (
+            route.get_spec().class,
+            serve_route(server, route, &head, &mut body, origin, request_id, &failover).await,
+        ),
         Err(error) => (RouteClass::Other, Err(error)),
     };
     annotate_request(&head, |entry| entry.set_result(&result));
     let mut response = result.unwrap_or_else(|error| {
         error.log_error(request_id.as_str());
+        failover.record_error(server, &error);
         let mut response = build_error_response(&error, head.uri.path().starts_with(API_PREFIX));
         if matches!(origin, Origin::Peer { .. }) && error.classify_error().1 == "overloaded" {
             response.headers_mut().insert(OVERLOAD_HEADER, HeaderValue::from(1));
@@ -99,8 +106,10 @@ pub(crate) async fn handle_request(
         connection.finish_request();
         response.headers_mut().insert(REQUEST_ID_HEADER, request_id.to_header_value());
         server.metrics.record_request(class, response.status(), started_at.elapsed());
+        failover.prevent_balancer_retry(&head, &mut response);
         return server.metrics.measure_body(class, response);
     }
+    failover.report_to_peer(known_route, &mut response);
     response
 }
 
@@ -111,6 +120,7 @@ async fn serve_route(
     body: &mut RequestBody,
     origin: Origin<'_>,
     request_id: RequestId,
+    failover: &Failover,
 ) -> Result<Response> {
     let hop_count = if let Origin::Peer { hop_count } = origin { hop_count } else { 0 };
     if let Route::Public(route) = route {
@@ -143,6 +153,7 @@ async fn serve_route(
         claims: &claims,
         request_id,
         hop_count,
+        failover,
         credential,
         received_at: Instant::now(),
         body: Bytes::new(),
@@ -236,7 +247,9 @@ async fn serve_call(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryNa
                     Err(error) => matches!(error, Error::Cluster(ClusterError::NoQuorum(_))),
                 };
                 // `nodes` is from the start of a wait, so other nodes or this one may be able to continue it.
-                let is_outdated = call.hop_count == 0 && is_long_poll(call, route);
+                let is_outdated = call.hop_count == 0
+                    && is_long_poll(call, route)
+                    && call.failover.lost_nodes.allows_local_execution(&call.server.cluster.context);
                 if !(is_refused && is_outdated) || attempt_index + 1 == MAX_ATTEMPT_COUNT {
                     return result;
                 }

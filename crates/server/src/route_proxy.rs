@@ -12,6 +12,7 @@ use crate::api::commits::describe_settled_commit;
 use crate::api::refs::{MAX_WAIT_SECONDS, build_transaction_response, refuse_proxied_wait};
 use crate::call::{Call, WAITED_TIME_HEADER};
 use crate::error::Result;
+use crate::idempotency::IDEMPOTENCY_KEY_HEADER;
 use crate::proxy::forward_call;
 use crate::response::Response;
 use crate::route::{RepositoryRoute, Route, find_parameter};
@@ -83,7 +84,9 @@ pub(crate) async fn forward_route(call: &Call<'_>, nodes: &[NodeId], route: Rout
         } else if matches!(route, Route::Admin(_) | Route::Repository(_, RepositoryRoute::CreateMerge))
             && route.is_write()
         {
-            request.extensions_mut().insert(UndeclaredWrite);
+            let has_receipt = matches!(route, Route::Repository(..))
+                || call.head.headers.contains_key(IDEMPOTENCY_KEY_HEADER);
+            request.extensions_mut().insert(UndeclaredWrite { has_receipt });
         }
         Ok(request)
     };

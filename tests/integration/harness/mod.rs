@@ -25,7 +25,7 @@ pub use git::GitRepository;
 pub use git_proxy::GitProxy;
 pub use http::Response;
 pub use load::Workload;
-pub use preload::{DiskState, PreloadedNode, preload_faults};
+pub use preload::{DiskState, PreloadedNode, ProcessFault, preload_faults};
 pub use process::NodeProcess;
 pub use remote::Remote;
 pub use socket::{build_creation, exchange_request};

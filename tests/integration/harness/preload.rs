@@ -10,7 +10,7 @@ use super::{NodeProcess, TIMEOUT, TestCluster, create_command, create_directory,
 
 const SOURCE_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/integration/harness/preload.c");
 /// The size of `struct faults`.
-const FAULT_FILE_SIZE: u64 = 32;
+const FAULT_FILE_SIZE: u64 = 40;
 
 /// Mirrors `enum disk_state`.
 pub enum DiskState {
@@ -20,6 +20,19 @@ pub enum DiskState {
     BlockedSyncs,
     /// Every write that would extend a file fails with `ENOSPC`.
     Full,
+}
+
+/// Mirrors `enum process_fault`.
+#[derive(Clone, Copy)]
+pub enum ProcessFault {
+    /// Every read of stored objects blocks.
+    BlockedReads = 1,
+    /// The process dies at a read of stored objects.
+    FatalReads,
+    /// The process dies when it merges a file of 20,000 lines.
+    FatalMerges,
+    /// The process accepts connections, but can open none.
+    RefusedConnections,
 }
 
 pub struct PreloadedNode {
@@ -65,6 +78,10 @@ impl PreloadedNode {
     /// Blocks the reads of each socket that receives more than `max_received_bytes` from now on. `None` resumes them.
     pub fn set_receive_limit(&self, max_received_bytes: Option<i64>) {
         self.fault_file.write_all_at(&max_received_bytes.unwrap_or(0).to_ne_bytes(), 24).unwrap();
+    }
+
+    pub fn set_process_fault(&self, fault: ProcessFault) {
+        self.fault_file.write_all_at(&(fault as i64).to_ne_bytes(), 32).unwrap();
     }
 
     pub fn set_disk_state(&self, state: DiskState) {

@@ -148,11 +148,18 @@ impl NodeContext {
 
     /// Returns whether `node` answers a probe in time.
     pub(crate) async fn probe_after_delay(&self, node: NodeId) -> bool {
-        let transport = &self.transport;
-        let delay = PROBE_DELAY
-            + 4 * transport.get_round_trip(node).unwrap_or_default()
-            + 2 * transport.get_write_delay();
+        let delay = self.get_probe_timeout(node);
         tokio::time::sleep(delay).await;
-        transport.probe_peer(node, delay).await
+        self.transport.probe_peer(node, delay).await
+    }
+
+    pub(crate) async fn probe_node(&self, node: NodeId) -> bool {
+        self.transport.probe_peer(node, self.get_probe_timeout(node)).await
+    }
+
+    fn get_probe_timeout(&self, node: NodeId) -> Duration {
+        PROBE_DELAY
+            + 4 * self.transport.get_round_trip(node).unwrap_or_default()
+            + 2 * self.transport.get_write_delay()
     }
 }

@@ -126,6 +126,19 @@ impl NodeContext {
         !self.covers_most_groups(groups.iter().filter(lacks_relay).count())
     }
 
+    /// Returns whether a peer may lack a majority that this node has, or the reverse.
+    pub fn has_partial_partition(&self) -> bool {
+        !self.peer_connectivity.is_uniform()
+    }
+
+    /// Returns whether one of `nodes` may answer a request that another node has refused. Without a majority, each would
+    /// take as long to refuse it. The request may need the groups of a name and of its repository.
+    pub fn may_retry_refusal(&self, nodes: &[NodeId]) -> bool {
+        let reports = self.peer_connectivity.0.load();
+        nodes.iter().any(|node| !reports.get(node).is_some_and(Connectivity::is_impaired))
+            && self.list_groups_without_majority().is_empty()
+    }
+
     /// Fails with [`Error::Elsewhere`] if only a relay can serve a client's request to `group`.
     pub(crate) fn check_connectivity(&self, group: GroupId, hop_count: u8) -> Result<()> {
         let relays = if hop_count == 0 { self.list_relays(group) } else { Vec::new() };

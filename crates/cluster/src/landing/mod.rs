@@ -19,8 +19,7 @@ use bytes::Bytes;
 use refquorum_git::merge::Change;
 use refquorum_git::{CommitGraph, PackData, ShortagePolicy};
 use refquorum_types::{
-    ClusterVersion, NodeId, ObjectId, QUORUM_SIZE, RefName, RepositoryId, RepositoryKey, RepositoryName,
-    SEAT_COUNT,
+    ClusterVersion, NodeId, ObjectId, RefName, RepositoryId, RepositoryKey, RepositoryName,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -34,8 +33,8 @@ use crate::environment::BlockingPool;
 use crate::repository::{RemoteWriter, StagedCommit};
 use crate::rpc::{Router, Rpc, RpcResult, Service};
 use crate::{
-    ConfirmedRepository, ConnectionUse, Error, MAX_INLINE_PACK_SIZE, NodeContext, Repositories, Repository,
-    RequestDigest, Result, Writer,
+    ConfirmedRepository, ConnectionUse, Error, LostNodes, MAX_INLINE_PACK_SIZE, NodeContext, Repositories,
+    Repository, RequestDigest, Result, Writer,
 };
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -48,9 +47,6 @@ pub struct LandingRequest {
     /// Identifies a request with an idempotency key. Without one, all other fields do, except for `is_dry_run`.
     pub key_digest: Option<RequestDigest>,
 }
-
-/// A change may have crashed each replica whose connection broke during it. One more would end the majority.
-const MAX_DISCONNECTION_COUNT: usize = SEAT_COUNT - QUORUM_SIZE;
 
 /// Passes the changes that this node receives to their landing replicas, and lands those that it is passed.
 pub struct Landings {
@@ -160,6 +156,7 @@ impl Landings {
         writer: Writer,
         request: LandingRequest,
         pack: Option<PackData>,
+        lost_nodes: &LostNodes,
     ) -> Result<LandingResult> {
         let context = self.get_context();
         if !context.has_version(ClusterVersion::V7) {
@@ -182,7 +179,7 @@ impl Landings {
         let (name, token_key) = (repository.get_name().clone(), repository.get_token_key());
         let message =
             LandChange { name, repository: repository.get_id().clone(), token_key, writer, request, pack };
-        let outcome = self.call_replicas(&message).await;
+        let outcome = self.call_replicas(&message, lost_nodes).await;
         if let (Some(_), Ok(LandingResult::MissingObject(oid))) = (&staged, &outcome) {
             // Only this replica pins the pushed objects, so a collection can remove the other copies.
             return Err(Error::NoQuorum(format!("the landing replica could not fetch object {oid}")));
@@ -194,11 +191,19 @@ impl Landings {
     }
 
     /// Passes the change to one replica after the other, until one has a result.
-    async fn call_replicas(self: &Arc<Self>, message: &LandChange) -> Outcome {
+    ///
+    /// It passes no `alternatives` to `lost_nodes`: a node that has crashed after a failover here could not report the
+    /// earlier loss, so every unresponsive node counts.
+    async fn call_replicas(self: &Arc<Self>, message: &LandChange, lost_nodes: &LostNodes) -> Outcome {
         let (context, nodes) =
             (self.get_context(), self.list_landing_nodes(&message.repository, &message.request.target));
-        let (mut outcome, mut unknown_reason, mut disconnection_count) = (Err(Failure::Moved), None, 0);
+        let (mut outcome, mut unknown_reason) = (Err(Failure::Moved), None);
         for (index, &node) in nodes.iter().enumerate() {
+            let next_nodes = &nodes[index + 1..];
+            if let Err(error) = lost_nodes.check_target(context, node, next_nodes).await {
+                outcome = convert_error(error);
+                continue;
+            }
             let _permit = match context.reserve_connection_with(node, ConnectionUse::Landing) {
                 Ok(permit) => permit,
                 Err(error) => {
@@ -206,15 +211,18 @@ impl Landings {
                     break;
                 }
             };
-            let has_alternative = node != context.node_id && index + 1 < nodes.len();
+            let has_alternative = node != context.node_id && !next_nodes.is_empty();
             outcome = tokio::select! {
                 biased;
                 result = self.call_node(node, message.clone()) => result.unwrap_or_else(|error| {
-                    disconnection_count += usize::from(error.may_have_been_sent());
-                    let build_failure = if error.may_have_been_sent() { Failure::Unknown } else { Failure::Unavailable };
-                    Err(build_failure(error.to_string()))
+                    if !error.may_have_been_sent() {
+                        return Err(Failure::Unavailable(error.to_string()));
+                    }
+                    lost_nodes.record_loss(node, &[]);
+                    Err(Failure::Unknown(error.to_string()))
                 }),
-                false = context.probe_after_delay(node), if has_alternative => {
+                true = lost_nodes.should_abandon_node(context, node, &[], next_nodes), if has_alternative => {
+                    lost_nodes.record_loss(node, &[]);
                     Err(Failure::Unknown(format!("the replica on node {node} does not answer")))
                 }
                 () = context.peer_connectivity.wait_for_stalled_disk(node), if has_alternative => {
@@ -230,9 +238,7 @@ impl Landings {
                 _ => break,
             }
             // Each replica without a majority takes as long to refuse.
-            if disconnection_count == MAX_DISCONNECTION_COUNT
-                || !context.reaches_majority(message.repository.group)
-            {
+            if !context.reaches_majority(message.repository.group) {
                 break;
             }
         }

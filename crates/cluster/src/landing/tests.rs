@@ -4,6 +4,7 @@ use refquorum_git::merge::LandingMethod;
 use refquorum_git::object::Signature;
 use refquorum_git::{CommitRequest, FileChange, build_commit};
 use refquorum_replication::{Command, Value};
+use refquorum_types::SEAT_COUNT;
 
 use super::queue::MAX_QUEUED_COUNT_PER_NODE;
 use super::*;
@@ -123,7 +124,7 @@ async fn keeps_a_receipt_for_ten_minutes_or_with_a_key_for_a_day() {
         nodes[0]
             .cluster
             .landings
-            .land_change(&replicas[0], TestNode::build_writer(), request, pack)
+            .land_change(&replicas[0], TestNode::build_writer(), request, pack, &LostNodes::default())
             .await
             .unwrap();
     }
@@ -170,8 +171,12 @@ async fn lands_although_other_receipts_have_reached_their_limit() {
     }
     writer.set_write_prefixes(["refs/heads/".into()].iter());
     let (oid, pack) = build_file_commit(repository, Some(base), "file");
-    let result =
-        nodes[0].cluster.landings.land_change(repository, writer, build_request(oid), pack).await.unwrap();
+    let result = nodes[0]
+        .cluster
+        .landings
+        .land_change(repository, writer, build_request(oid), pack, &LostNodes::default())
+        .await
+        .unwrap();
     assert!(!is_rejection(&Ok(result.clone())), "result={result:?}");
     assert_ne!(repository.read_all_refs().await.unwrap().get_ref(MAIN).unwrap().oid, base);
 }
@@ -188,7 +193,10 @@ async fn passes_a_change_to_no_third_replica_after_two_have_disconnected() {
             || landings.list_landing_nodes(replica.get_id(), &RefName::from_trusted(MAIN)).len();
         wait_until("every replica is responsive", || count_nodes() == SEAT_COUNT).await;
         *failures.lock() = vec![LandChange::PATH; SEAT_COUNT];
-        landings.land_change(replica, TestNode::build_writer(), build_request(base), None).await.ok();
+        landings
+            .land_change(replica, TestNode::build_writer(), build_request(base), None, &LostNodes::default())
+            .await
+            .ok();
         call_counts.push(SEAT_COUNT - failures.lock().len());
     }
     // A node calls only the replicas that precede it.

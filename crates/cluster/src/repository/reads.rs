@@ -13,6 +13,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::Repositories;
 use crate::context::push_stages::PushStage;
+use crate::proxy::MAX_HOP_COUNT;
 use crate::replica_host::register::select_register;
 use crate::replica_host::{Event, ReadOptions, ReplicaHandle};
 use crate::tables::registers::catalog::{CatalogEntry, ROOT_NAME};
@@ -127,9 +128,9 @@ impl Repository {
         nodes
     }
 
-    /// A node without a seat does not know which replica is current, so the second node may still proxy.
+    /// The earlier nodes may have had no seat, and thus not known which replica is current, so each hop may be needed.
     pub(crate) fn waits_while_lagging(&self) -> bool {
-        self.hop_count >= 2
+        self.hop_count >= MAX_HOP_COUNT
     }
 
     pub(crate) fn has_valid_root(&self) -> bool {

@@ -299,7 +299,7 @@ pub(crate) async fn describe_settled_commit(
         let path = format!("{}/{oid}", head.uri.path().trim_end_matches('/'));
         (head.method, head.uri) = (Method::GET, path.parse().ok()?);
         head.extensions.clear();
-        let read = Call { head: &head, body: Bytes::new(), ..*call };
+        let read = Call { head: &head, failover: &Default::default(), body: Bytes::new(), ..*call };
         let create_request = || Ok(Request::new(create_full_body(Bytes::new())));
         let Forwarded::Response(response) = forward_call(&read, nodes, false, create_request).await.ok()?
         else {

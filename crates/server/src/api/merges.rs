@@ -143,8 +143,8 @@ pub(crate) async fn create_merge(call: &Call<'_>, repository: &Repository) -> Re
     record_update(old_oid, source);
     repository.check_current()?;
     let request = LandingRequest { target: target.clone(), change, old_oid, key_digest };
-    let result =
-        call.server.cluster.landings.land_change(repository, call.build_writer(), request, None).await?;
+    let (landings, lost_nodes) = (&call.server.cluster.landings, &call.failover.lost_nodes);
+    let result = landings.land_change(repository, call.build_writer(), request, None, lost_nodes).await?;
     let (old_oid, oid, skipped_oids) = convert_result(&target, result)?;
     record_update(old_oid.or(Some(oid)), oid);
     let status = if old_oid.is_some() { StatusCode::CREATED } else { StatusCode::OK };

@@ -104,8 +104,9 @@ pub(super) async fn land_push(
     let change = build_change(source, find_option(request, "method")?, message)?;
     let landing = LandingRequest { target: target.clone(), change, old_oid: None, key_digest: None };
     let (landings, pack) = (&call.server.cluster.landings, Some(upload.take_pack(call.server).await?.0));
-    let (old_oid, new_oid, skipped_oids) =
-        convert_result(&target, landings.land_change(repository, call.build_writer(), landing, pack).await?)?;
+    let lost_nodes = &call.failover.lost_nodes;
+    let result = landings.land_change(repository, call.build_writer(), landing, pack, lost_nodes).await?;
+    let (old_oid, new_oid, skipped_oids) = convert_result(&target, result)?;
 
     let mut output = Vec::new();
     if request.capabilities.side_band {

@@ -123,6 +123,7 @@ pub(crate) async fn serve_push(
             claims: &claims,
             request_id,
             hop_count: 0,
+            failover: &Default::default(),
             credential,
             received_at,
             body: Bytes::new(),
@@ -211,6 +212,7 @@ async fn complete_push(
                 let result = Box::pin(land_push(call, &repository, request, &mut upload)).await;
                 match confirm_answer(&repository, result).await {
                     Ok(report) => {
+                        call.failover.record_success();
                         call.server.metrics.record_push(PushOutcome::Acknowledged, started_at.elapsed());
                         annotate_request(call.head, |entry| entry.set_push_results(&[CommandResult::Ok(())]));
                         return report;
@@ -329,7 +331,7 @@ async fn forward_push(
     let create_request = || {
         let mut peer_request = http::Request::new(upload.create_body(call.server)?);
         if is_landing(call, request) {
-            peer_request.extensions_mut().insert(refquorum_cluster::UndeclaredWrite);
+            peer_request.extensions_mut().insert(refquorum_cluster::UndeclaredWrite { has_receipt: true });
         }
         Ok(peer_request)
     };
@@ -382,6 +384,7 @@ fn reserve_report(call: &Call<'_>, report: Bytes) -> Bytes {
 /// Reports a failure of the whole push. An unknown outcome has no `ok` or `ng` line.
 fn report_failure(call: &Call<'_>, request: &PushRequest, error: &Error, started_at: Instant) -> Bytes {
     error.log_error(call.request_id.as_str());
+    call.failover.record_error(call.server, error);
     annotate_request(call.head, |entry| entry.set_error(error));
     let outcome = match error.classify_error().0 {
         StatusCode::GATEWAY_TIMEOUT => PushOutcome::Unknown,

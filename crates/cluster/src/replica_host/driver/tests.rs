@@ -51,7 +51,7 @@ impl TestRepository {
     async fn create_repository(nodes: &[TestNode]) -> Self {
         let mut replicas = TestNode::create_repository(nodes).await;
         // With a lower `hop_count`, a lagging replica returns `Error::Elsewhere` instead of catching up.
-        replicas.iter_mut().for_each(|replica| replica.hop_count = 2);
+        replicas.iter_mut().for_each(|replica| replica.hop_count = 3);
         Self { replicas, pacing_time: Cell::default() }
     }
 

@@ -31,7 +31,7 @@ use self::forks::erasure::Serial;
 use self::receipts::{CatalogRequest, CatalogResult};
 pub(super) use self::resolution::NameObservation;
 use super::Repositories;
-use crate::encoding::decode_value;
+use crate::encoding::{decode_value, encode_value};
 use crate::tables::registers::catalog::{
     CatalogEntry, ENTRY_NAME, MutableSettings, ROOT_NAME, RepositoryState, Root, RootRecord,
     find_changed_default_branch,
@@ -152,6 +152,25 @@ impl Repositories {
         let entry = Arc::new(self.resolve_valid_name(name).await?.entry);
         self.names.0.insert(name.clone(), (recovery_epoch, entry.clone()));
         self.open_entry(entry, hop_count).await
+    }
+
+    /// Returns the cached entry of `name` if its repository is in another group, whose replicas may not reach the name's.
+    pub fn encode_cached_entry(&self, name: &RepositoryName) -> Option<Vec<u8>> {
+        let (recovery_epoch, entry) = self.names.0.get(name)?;
+        (entry.repository.group != self.get_catalog_id(name).ok()?.group)
+            .then(|| encode_value(&(recovery_epoch, &*entry)))
+    }
+
+    /// Caches a peer's result of [`Self::encode_cached_entry`], unless this node can read the entry itself. Like any
+    /// cached entry, it is used only while the root validates it.
+    pub fn cache_peer_entry(&self, bytes: &[u8]) -> Result<()> {
+        let (recovery_epoch, entry): (Option<Epoch>, CatalogEntry) = decode_value(bytes)?;
+        if recovery_epoch == self.context.membership.get_recovery_epoch()
+            && !self.context.reaches_majority(self.get_catalog_id(&entry.name)?.group)
+        {
+            self.names.0.insert(entry.name.clone(), (recovery_epoch, Arc::new(entry)));
+        }
+        Ok(())
     }
 
     /// Returns the entry in this node's index, if it votes for `name`. The entry may be outdated.

@@ -55,7 +55,8 @@ impl Drop for SizeReservation<'_> {
 }
 
 impl Update<'_> {
-    /// Returns whether the update is small, needs a barrier otherwise, and has an intact replica.
+    /// Returns whether the update is small, needs a barrier otherwise, and has an intact replica. On one that lags, the
+    /// barrier passes the update to another replica, whereas its Prepare would wait for the catch-up.
     pub(super) fn may_use_endorsements(&self, pack: Option<&PackData>) -> bool {
         let (repositories, handle) = (&self.repository.repositories, &self.repository.handle);
         let is_inline =
@@ -65,6 +66,7 @@ impl Update<'_> {
             && pack.is_none_or(is_inline)
             && self.size <= MAX_SMALL_SIZE
             && self.repository.entry.has_only_valid_objects
+            && !handle.is_lagging()
             && !handle.objects.has_damaged_objects()
             && repositories.replicas.list_spare_incomplete_replicas(&handle.id).is_none()
             && repositories.context.reaches_majority(handle.id.group)

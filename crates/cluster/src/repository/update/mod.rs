@@ -16,6 +16,8 @@ mod audit;
 mod commit;
 mod endorsed;
 mod fast_forward;
+#[cfg(test)]
+mod lag_tests;
 pub(super) mod landing;
 mod large_updates;
 mod policy;
@@ -204,8 +206,14 @@ impl Repository {
     }
 
     fn build_refusal(&self) -> Error {
+        // The Prepare may have been the first message to reveal a register that this replica lacks.
+        let may_proxy = self.is_lagging()
+            && !self.has_full_barrier
+            && !self.waits_while_lagging()
+            && self.repositories.context.reaches_majority(self.handle.id.group);
         match self.handle.get_divergence() {
             Some(_) => Error::NoQuorum(ReadError::Diverged.to_string()),
+            None if may_proxy => Error::Elsewhere(self.list_proxy_targets()),
             None => self.repositories.context.build_no_quorum_error(Error::describe_refused_update()),
         }
     }
