@@ -57,16 +57,12 @@ fn create_large_change(remote: &Remote) -> Value {
     json!({"target": MAIN, "source_oid": remote.create_commit(WEST_1, &commit), "method": "squash"})
 }
 
-/// Sends one fatal request through the node without a seat, while `stopped_count` replicas are down.
-fn check_fatal_request(fault: ProcessFault, stopped_count: usize) {
+/// Sends one fatal request through the node without a seat.
+fn check_fatal_request(fault: ProcessFault) {
     let cluster = start_cluster(&[]);
     let remote = cluster.create_remote();
     let (Topology { proxy, replicas }, merge) = (read_topology(&remote), create_large_change(&remote));
     let mut nodes = inject_fault(&remote, &replicas, fault);
-    nodes.truncate(replicas.len() - stopped_count);
-    for name in replicas[..nodes.len()].iter().chain([&proxy]) {
-        wait_for_ready_count(&cluster, name, nodes.len() + 1);
-    }
     let (response, expected_status) = match fault {
         ProcessFault::FatalMerges => (remote.call_api(proxy, "POST", "/merges", &merge), 504),
         _ => {
@@ -87,22 +83,12 @@ fn check_fatal_request(fault: ProcessFault, stopped_count: usize) {
 
 #[test]
 fn fatal_landing_leaves_a_majority() {
-    check_fatal_request(ProcessFault::FatalMerges, 0);
-}
-
-#[test]
-fn fatal_landing_leaves_a_majority_beside_a_stopped_node() {
-    check_fatal_request(ProcessFault::FatalMerges, 1);
+    check_fatal_request(ProcessFault::FatalMerges);
 }
 
 #[test]
 fn fatal_read_leaves_a_majority() {
-    check_fatal_request(ProcessFault::FatalReads, 0);
-}
-
-#[test]
-fn fatal_read_leaves_a_majority_beside_a_stopped_node() {
-    check_fatal_request(ProcessFault::FatalReads, 1);
+    check_fatal_request(ProcessFault::FatalReads);
 }
 
 #[test]

@@ -197,12 +197,12 @@ impl Proxy {
                 }
                 Err(error) if !error.may_have_been_sent() => return Err(Error::NoQuorum(error.to_string())),
                 Err(error) => {
-                    lost_nodes.record_loss(node, next_nodes);
+                    lost_nodes.record_loss(node);
                     error.to_string()
                 }
             },
-            true = lost_nodes.should_abandon_node(&self.context, node, next_nodes, next_nodes), if may_continue => {
-                lost_nodes.record_loss(node, next_nodes);
+            true = lost_nodes.should_abandon_node(&self.context, node, next_nodes), if may_continue => {
+                lost_nodes.record_loss(node);
                 format!("the replica on node {node} does not answer")
             }
             () = self.context.peer_connectivity.wait_for_stalled_disk(node), if has_alternative => {

@@ -179,7 +179,7 @@ impl Landings {
         let (name, token_key) = (repository.get_name().clone(), repository.get_token_key());
         let message =
             LandChange { name, repository: repository.get_id().clone(), token_key, writer, request, pack };
-        let outcome = self.call_replicas(&message, lost_nodes).await;
+        let outcome = self.call_replicas(&message, lost_nodes, repository.get_hop_count() > 0).await;
         if let (Some(_), Ok(LandingResult::MissingObject(oid))) = (&staged, &outcome) {
             // Only this replica pins the pushed objects, so a collection can remove the other copies.
             return Err(Error::NoQuorum(format!("the landing replica could not fetch object {oid}")));
@@ -192,13 +192,22 @@ impl Landings {
 
     /// Passes the change to one replica after the other, until one has a result.
     ///
-    /// It passes no `alternatives` to `lost_nodes`: a node that has crashed after a failover here could not report the
-    /// earlier loss, so every unresponsive node counts.
-    async fn call_replicas(self: &Arc<Self>, message: &LandChange, lost_nodes: &LostNodes) -> Outcome {
+    /// With `is_proxied`, this node does not land the change itself after a loss, which its own crash would hide from
+    /// the proxying node.
+    async fn call_replicas(
+        self: &Arc<Self>,
+        message: &LandChange,
+        lost_nodes: &LostNodes,
+        is_proxied: bool,
+    ) -> Outcome {
         let (context, nodes) =
             (self.get_context(), self.list_landing_nodes(&message.repository, &message.request.target));
         let (mut outcome, mut unknown_reason) = (Err(Failure::Moved), None);
+        let mut has_new_loss = false;
         for (index, &node) in nodes.iter().enumerate() {
+            if is_proxied && has_new_loss && node == context.node_id {
+                continue;
+            }
             let next_nodes = &nodes[index + 1..];
             if let Err(error) = lost_nodes.check_target(context, node, next_nodes).await {
                 outcome = convert_error(error);
@@ -211,6 +220,7 @@ impl Landings {
                     break;
                 }
             };
+            let old_loss_count = lost_nodes.count_nodes();
             let has_alternative = node != context.node_id && !next_nodes.is_empty();
             outcome = tokio::select! {
                 biased;
@@ -218,17 +228,18 @@ impl Landings {
                     if !error.may_have_been_sent() {
                         return Err(Failure::Unavailable(error.to_string()));
                     }
-                    lost_nodes.record_loss(node, &[]);
+                    lost_nodes.record_loss(node);
                     Err(Failure::Unknown(error.to_string()))
                 }),
-                true = lost_nodes.should_abandon_node(context, node, &[], next_nodes), if has_alternative => {
-                    lost_nodes.record_loss(node, &[]);
+                true = lost_nodes.should_abandon_node(context, node, next_nodes), if has_alternative => {
+                    lost_nodes.record_loss(node);
                     Err(Failure::Unknown(format!("the replica on node {node} does not answer")))
                 }
                 () = context.peer_connectivity.wait_for_stalled_disk(node), if has_alternative => {
                     Err(Failure::Unknown(format!("the disk of node {node} is stalled")))
                 }
             };
+            has_new_loss |= lost_nodes.count_nodes() > old_loss_count;
             match &outcome {
                 Err(Failure::Unknown(reason)) if message.request.change.is_dry_run => {
                     outcome = Err(Failure::Unavailable(reason.clone()));

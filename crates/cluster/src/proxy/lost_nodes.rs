@@ -1,7 +1,7 @@
-//! Keeps one request from ending a majority.
+//! Limits the replicas that one request can crash.
 //!
-//! A node that fails during a request may have been crashed by it, and nothing tells that from any other failure. So
-//! the request continues only on a node whose loss would leave each of its groups a majority.
+//! A node that fails during a request may have been crashed by it, and nothing tells that from any other failure. A
+//! request survives one such loss. After a second, it continues only on a node whose groups can lose that node too.
 
 use std::time::Duration;
 
@@ -27,9 +27,6 @@ pub struct LostNodes(Mutex<State>);
 #[derive(Clone, Default)]
 struct State {
     nodes: Vec<NodeId>,
-    /// The other targets of the last failed attempt. They count as available, because a node that has failed at the
-    /// same time without the request, as in the loss of a site, shows another cause.
-    alternatives: Vec<NodeId>,
     /// When the last of `nodes` was added.
     last_loss_at: Option<Instant>,
     /// The number of leading `nodes` that no longer count once they answer a probe.
@@ -56,14 +53,11 @@ impl State {
     }
 
     fn allows_node(&self, context: &NodeContext, node: NodeId) -> bool {
-        if self.nodes.is_empty() {
-            return true;
+        if self.nodes.len() <= 1 {
+            return !self.nodes.contains(&node);
         }
         let Some(map) = context.membership.get_map() else { return false };
-        let is_available = |node: &NodeId| {
-            !self.nodes.contains(node)
-                && (self.alternatives.contains(node) || context.is_node_available(*node))
-        };
+        let is_available = |node: &NodeId| !self.nodes.contains(node) && context.is_node_available(*node);
         let mut available_nodes = Vec::from_iter(map.nodes.iter().map(|node| node.id).filter(is_available));
         available_nodes.sort_unstable();
         let is_voter = |group, node| match node == context.node_id {
@@ -102,6 +96,10 @@ impl LostNodes {
         self.0.lock().nodes.is_empty()
     }
 
+    pub(crate) fn count_nodes(&self) -> usize {
+        self.0.lock().nodes.len()
+    }
+
     /// Adds the nodes in the `headers` of a peer, and removes that header.
     pub fn take_header(&self, headers: &mut HeaderMap) {
         let Some(value) = headers.remove(LOST_NODES_HEADER) else { return };
@@ -117,11 +115,8 @@ impl LostNodes {
         }
     }
 
-    /// `alternatives` were responsive before the request was sent to `node`.
-    pub(crate) fn record_loss(&self, node: NodeId, alternatives: &[NodeId]) {
-        let mut state = self.0.lock();
-        state.add_node(node);
-        state.alternatives = alternatives.to_vec();
+    pub(crate) fn record_loss(&self, node: NodeId) {
+        self.0.lock().add_node(node);
     }
 
     pub fn allows_local_execution(&self, context: &NodeContext) -> bool {
@@ -185,18 +180,17 @@ impl LostNodes {
     }
 
     /// Returns true if `node` is silent, and the request may continue on one of `next_nodes` after
-    /// [`Self::record_loss`] with `alternatives`. Otherwise the caller waits until its request ends.
+    /// [`Self::record_loss`]. Otherwise the caller waits until its request ends.
     pub(crate) async fn should_abandon_node(
         &self,
         context: &NodeContext,
         node: NodeId,
-        alternatives: &[NodeId],
         next_nodes: &[NodeId],
     ) -> bool {
         if context.probe_after_delay(node).await {
             return false;
         }
-        let mut state = State { alternatives: alternatives.to_vec(), ..self.0.lock().clone() };
+        let mut state = self.0.lock().clone();
         state.add_node(node);
         state.allows_any_node(context, next_nodes)
     }
