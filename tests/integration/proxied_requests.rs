@@ -144,6 +144,11 @@ fn long_poll_continues_after_the_shutdown_of_an_intermediate_node() {
     let cluster = TestCluster::start_private(&["--sites=east=2,west=2,far=4", "--set=group_count=16"]);
     // A poll through far-2 passes far-1 if that has the seat for the new name, and another node that of the repository.
     let is_intermediate = |remote: &Remote| {
+        // A replica forwards requests too, but only while it lacks the rename.
+        let replicas = remote.send_get(EAST_1, "").expect_json(200)["replicas"].take();
+        if replicas.as_array().unwrap().iter().any(|name| name == FAR_1 || name == "far-2") {
+            return false;
+        }
         let count = count_forwarded_requests(&cluster, FAR_1);
         remote.wait_for_refs("far-2");
         count_forwarded_requests(&cluster, FAR_1) != count
