@@ -135,7 +135,9 @@ pub(crate) async fn forward_route(call: &Call<'_>, nodes: &[NodeId], route: Rout
         } else if matches!(route, Route::Admin(_) | Route::Repository(_, RepositoryRoute::CreateMerge))
             && route.is_write()
         {
-            request.extensions_mut().insert(UndeclaredWrite);
+            let has_receipt = matches!(route, Route::Repository(..))
+                || call.head.headers.contains_key(IDEMPOTENCY_KEY_HEADER);
+            request.extensions_mut().insert(UndeclaredWrite { has_receipt });
         }
         Ok(request)
     };

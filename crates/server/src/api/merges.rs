@@ -141,8 +141,8 @@ pub(crate) async fn create_merge(call: &Call<'_>, repository: &Repository) -> Re
     });
     repository.check_current()?;
     let request = LandingRequest { target: target.clone(), change, old_oid, key_digest };
-    let result =
-        call.server.cluster.landings.land_change(repository, call.build_writer(), request, None).await?;
+    let (landings, lost_nodes) = (&call.server.cluster.landings, &call.failover.lost_nodes);
+    let result = landings.land_change(repository, call.build_writer(), request, None, lost_nodes).await?;
     let (old_oid, oid, skipped_oids) = convert_result(&target, result)?;
     if !is_dry_run {
         annotate_request(call.head, |entry| entry.set_landing_result(&target, old_oid, oid));
