@@ -71,6 +71,7 @@ const SERVER_LAYERS: Layers = &[
     &["request_rates"],
     &["proxy_pacing"],
     &["blocking"],
+    &["catalog_limits"],
     &["route"],
     &["response"],
     &["budget"],

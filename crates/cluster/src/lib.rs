@@ -41,6 +41,7 @@ mod test_network;
 #[cfg(test)]
 mod test_node;
 
+pub use admission::request_limit::{RequestLimit, RequestPermit};
 pub use cluster_clock::ExpiryRule;
 pub use collector::erasure::ReplicaErasure;
 pub use context::NodeContext;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use http::header::AUTHORIZATION;
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Request, StatusCode};
-use refquorum_cluster::Error as ClusterError;
+use refquorum_cluster::{Error as ClusterError, RequestLimit};
 use refquorum_git::upload_pack::ProtocolVersion;
 use refquorum_transport::Body;
 use refquorum_types::RepositoryName;
@@ -207,8 +207,38 @@ async fn serve_call(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryNa
         {
             return Box::pin(forward_route(call, &relays, route)).await;
         }
+        if let Route::Admin(admin_route) = route
+            && let Some(limit) = call.server.catalog_limits.select_limit(admin_route)
+        {
+            return Box::pin(serve_limited_call(call, admin_route, scope, limit)).await;
+        }
         Box::pin(call.confirm_admin_token(scope)).await?;
     }
+    run_attempts(call, route, name).await
+}
+
+/// Takes a permit of `limit` before the request costs a peer anything.
+async fn serve_limited_call(
+    call: &Call<'_>,
+    route: AdminRoute<'_>,
+    scope: AdminScope<'_>,
+    limit: &RequestLimit,
+) -> Result<Response> {
+    let permit = limit.acquire_permit().await?;
+    call.confirm_admin_token(scope).await?;
+    if repositories::is_fork_or_purge(call, route).await {
+        // Its duration depends on the size of a repository, so its permit would block other requests without a load.
+        permit.record_success();
+        return run_attempts(call, Route::Admin(route), None).await;
+    }
+    let result = run_attempts(call, Route::Admin(route), None).await;
+    if result.as_ref().map_or_else(Error::is_rejection, |response| !response.status().is_server_error()) {
+        permit.record_success();
+    }
+    result
+}
+
+async fn run_attempts(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryName>) -> Result<Response> {
     let is_read = route.is_read();
     let (mut attempt_index, mut is_first_attempt) = (0, true);
     while attempt_index < MAX_ATTEMPT_COUNT {

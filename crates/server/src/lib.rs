@@ -10,6 +10,7 @@ mod blocking;
 mod body;
 mod budget;
 mod call;
+mod catalog_limits;
 mod clone_queue;
 mod connection;
 mod dispatch;

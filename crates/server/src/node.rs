@@ -10,6 +10,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::blocking::BlockingTasks;
 use crate::budget::Budgets;
+use crate::catalog_limits::CatalogLimits;
 use crate::clone_queue::CloneQueues;
 use crate::connection::{ConnectionTable, Executors};
 use crate::error::NodeError;
@@ -90,6 +91,7 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         tls_acceptor,
         connections,
         executors,
+        catalog_limits: CatalogLimits::default(),
         shutdown: Shutdown::default(),
     });
     server.cluster.proxy.set_handler(Box::new(PeerRequestHandler(server.clone())));

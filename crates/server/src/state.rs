@@ -10,6 +10,7 @@ use tokio::sync::watch;
 
 use crate::blocking::BlockingTasks;
 use crate::budget::Budgets;
+use crate::catalog_limits::CatalogLimits;
 use crate::clone_queue::CloneQueues;
 use crate::connection::{ConnectionTable, Executors};
 use crate::hot_repositories::HotRepositories;
@@ -26,6 +27,7 @@ pub(crate) struct Server {
     pub executors: Executors,
     pub hot_repositories: HotRepositories,
     pub proxy_pacer: ProxyPacer,
+    pub catalog_limits: CatalogLimits,
     pub budgets: Budgets,
     pub blocking_tasks: BlockingTasks,
     pub clone_queues: CloneQueues,

@@ -5,6 +5,7 @@
 
 mod concurrency_limit;
 pub(crate) mod growth;
+pub(crate) mod request_limit;
 mod starvation;
 
 use std::sync::Arc;

@@ -22,6 +22,7 @@ use crate::call::{Call, parse_repository_name};
 use crate::error::{Error, Result};
 use crate::proxy::PREFER_HEADER;
 use crate::response::{Response, build_empty_response, build_json_response};
+use crate::route::AdminRoute;
 use crate::token::{Operation, parse_patterns};
 
 const DEFAULT_PAGE_SIZE: usize = 100;
@@ -175,6 +176,17 @@ pub(crate) async fn create_repository(call: &Call<'_>, name: &str) -> Result<Res
         )
         .await?;
     Ok(build_json_response(StatusCode::CREATED, &summary))
+}
+
+/// Returns false for a malformed request, which its handler rejects.
+pub(crate) async fn is_fork_or_purge(call: &Call<'_>, route: AdminRoute<'_>) -> bool {
+    match route {
+        AdminRoute::CreateRepository(_) => {
+            call.parse_json::<CreateRepositoryRequest>().await.is_ok_and(|request| request.source.is_some())
+        }
+        AdminRoute::DeleteRepository(_) => matches!(call.parse_parameter("purge"), Ok(Some(true))),
+        _ => false,
+    }
 }
 
 /// Describe a repository.
