@@ -171,7 +171,8 @@ impl<'a> Planner<'a> {
         candidates
     }
 
-    /// Returns for each movable seat a node below its target that has retained the data of `group`.
+    /// Returns for each movable seat a node below its target that has retained the data of `group`, and has space
+    /// for the rest.
     fn match_returning_nodes(
         &self,
         group: GroupId,
@@ -192,6 +193,7 @@ impl<'a> Planner<'a> {
                 && !occupants.contains(&node)
                 && !self.map.dedicated_groups.contains_key(&group)
                 && self.is_below_target(group, node)
+                && self.has_free_space(group, node)
             {
                 matches[seat_index] = Some(node);
             }

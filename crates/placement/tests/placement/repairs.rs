@@ -126,3 +126,18 @@ fn returns_seats_to_the_node_that_has_retained_their_data() {
         }
     }
 }
+
+#[test]
+fn drains_a_node_beside_a_returning_one_without_space() {
+    let (before, returning_node, drained_node) =
+        (create_map(&[4, 4, 2]), get_node_id(0, 0), get_node_id(0, 1));
+    let repaired = run_steps(before.replace_node(returning_node).unwrap(), &PREPARED, &Default::default());
+    let mut constraints = describe_disks(&repaired, u64::MAX);
+    let intact_groups = list_groups(&before, returning_node);
+    let group_bytes = intact_groups.iter().map(|group| (*group, GROUP_BYTES / 2)).collect();
+    let space = NodeSpace { free_bytes: 0, group_bytes, intact_groups };
+    constraints.spaces.as_mut().unwrap().insert(returning_node, space);
+    let map = reboot_node(&repaired, returning_node).drain_node(drained_node).unwrap();
+    let seat_counts = count_seats(&run_steps(map, &PREPARED, &constraints));
+    assert_eq!([seat_counts[&returning_node], seat_counts[&drained_node]], [0, 0]);
+}
