@@ -104,3 +104,22 @@ fn commits_beside_a_replica_that_pauses_and_one_that_dies_during_the_upload() {
     remote.wait_until_converged(EAST_1);
     GitRepository::clone_remote(&[&remote.get_url(WEST_1)]).check_objects();
 }
+
+#[test]
+fn removes_a_drained_seat_during_an_upload() {
+    let mut cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let node = cluster.add_node("west").unwrap();
+    cluster.wait_until_ready(&node.name, TIMEOUT).unwrap();
+    cluster.description.nodes.push(node);
+    cluster.wait_until_settled(EAST_1);
+    let (remote, secret) = (cluster.create_remote(), Secret::generate_new());
+    let finish_upload = start_streamed_upload(&remote, EAST_1, &secret);
+    cluster
+        .call_api(EAST_1, "POST", &format!("cluster/nodes/{WEST_1}/drain"), &Value::Null)
+        .expect_status(200);
+    wait_until("the drained node has removed its data", || {
+        let status = cluster.read_node_status(EAST_1, WEST_1);
+        status["seat_count"] == 0 && status["retained_group_count"] == 0
+    });
+    assert_contains(&finish_upload(), "ok refs/heads/main");
+}

@@ -4,6 +4,7 @@
 //! one that followed the end of the upload. A coordinator whose majority is far leaves both barriers to the peers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashSet;
@@ -27,6 +28,7 @@ use crate::{Credential, Error, Repositories, Repository, Result};
 const MAX_STREAMED_UPDATE_COUNT: usize = 2048;
 /// With this hop count, a lagging replica waits for its catch-up. See [`Repository::waits_while_lagging`].
 const RECEIVER_HOP_COUNT: u8 = 2;
+const SEAT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Writer {
     /// Sets the streams of the next update's spooled pack, which then needs no [`Repository::confirm_all_refs`].
@@ -192,8 +194,17 @@ impl Repositories {
         let stream = StreamReader::open_stream(body).await?;
         let handle = self.replicas.open_acceptor_replica(&stream.0.repository).await?;
         let confirm_conditions = |conditions| self.confirm_conditions(&handle.id, conditions);
-        let mut stream =
-            self.transfer.receive_pack_stream(&handle.transfer, stream, confirm_conditions).await?;
+        // A client controls the duration of the stream, and `handle` would prevent the removal of a former seat.
+        let wait_for_seat_loss = async {
+            while self.context.membership.get_acceptor_seats(&handle.id).is_some() {
+                tokio::time::sleep(SEAT_POLL_INTERVAL).await;
+            }
+        };
+        let mut stream = tokio::select! {
+            biased;
+            result = self.transfer.receive_pack_stream(&handle.transfer, stream, confirm_conditions) => result?,
+            () = wait_for_seat_loss => return Err("the node has lost its seat during a pack stream".into()),
+        };
         stream.end.haves.extend(list_common_tips(&handle));
         let (repositories, tips) = (self.clone(), stream.end.tips.clone());
         // The task keeps its erasure permit until the end of the insertion, even if the caller disconnects.
