@@ -61,6 +61,7 @@ mod node_health;
 mod node_process;
 mod other_clients;
 mod outcomes;
+mod overload;
 mod pack_streams;
 mod packed_clones;
 mod packing;

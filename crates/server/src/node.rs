@@ -63,7 +63,8 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     let tls_acceptor = config.http.tls.as_ref().map(load_acceptor).transpose()?.map(RwLock::new);
     let address = config.http.listen_address;
     let connections = ConnectionTable::new(&config.limits);
-    let executors = Executors::start_threads(config.worker_threads).map_err(NodeError::Thread)?;
+    let executors =
+        Executors::start_threads(config.worker_threads, tls_acceptor.is_some()).map_err(NodeError::Thread)?;
     let cluster = Cluster::start_node(config).await?;
     cluster.context.set_token_keys(&token_keys);
 

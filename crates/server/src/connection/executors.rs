@@ -5,6 +5,8 @@
 //!
 //! A second set of both kinds serves hot repositories, whose backlog thus waits in its own queues.
 //! See `journal/isolation.md`.
+//!
+//! TLS handshakes need no token, so they have threads of their own too, and their backlog delays no request.
 
 use std::cell::Cell;
 use std::io;
@@ -16,7 +18,7 @@ use std::time::Instant;
 use futures_util::future::{BoxFuture, join_all};
 use refquorum_cluster::BackgroundRuntime;
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use super::ConnectionState;
 use super::queue_delay::QueueDelay;
@@ -24,6 +26,9 @@ use super::reader_load::ReaderLoad;
 use super::reader_thread::ReaderThread;
 
 const WORKERS_PER_READER_THREAD: usize = 2;
+const WORKERS_PER_HANDSHAKE_THREAD: usize = 2;
+/// Belongs to no set. It differs from that of the workers, so that a socket moves to the handshake threads and back.
+const HANDSHAKE_EXECUTOR_ID: ExecutorId = (ExecutorKind::WORKERS, usize::MAX);
 
 type Task = BoxFuture<'static, ()>;
 
@@ -111,13 +116,39 @@ impl ExecutorSet {
 pub(crate) struct Executors {
     /// The ordinary set and the hot one.
     sets: [ExecutorSet; 2],
+    /// `None` without TLS.
+    handshakes: Option<BackgroundRuntime>,
 }
 
 impl Executors {
     /// Uses the current runtime as the workers, and starts the other threads.
-    pub fn start_threads(worker_count: usize) -> io::Result<Self> {
+    pub fn start_threads(worker_count: usize, has_tls: bool) -> io::Result<Self> {
         let start_set = |is_hot| ExecutorSet::start_threads(is_hot, worker_count);
-        Ok(Self { sets: [start_set(false)?, start_set(true)?] })
+        let start_handshake_threads = || {
+            let thread_count = worker_count.div_ceil(WORKERS_PER_HANDSHAKE_THREAD);
+            BackgroundRuntime::start_workers("handshake", thread_count, || {
+                CURRENT_EXECUTOR.set(HANDSHAKE_EXECUTOR_ID)
+            })
+        };
+        let handshakes = has_tls.then(start_handshake_threads).transpose()?;
+        Ok(Self { sets: [start_set(false)?, start_set(true)?], handshakes })
+    }
+
+    /// Runs `handshake` on the handshake threads. Dropping the future cancels it.
+    pub async fn run_handshake<T: Send + 'static>(
+        &self,
+        handshake: impl Future<Output = io::Result<T>> + Send + 'static,
+    ) -> io::Result<T> {
+        let (mut sender, receiver) = oneshot::channel();
+        let task = async move {
+            tokio::select! {
+                biased;
+                () = sender.closed() => {}
+                result = handshake => drop(sender.send(result)),
+            }
+        };
+        self.handshakes.as_ref().expect("a node with TLS has handshake threads").spawn(task);
+        receiver.await.map_err(io::Error::other)?
     }
 
     fn get_set(&self, kind: ExecutorKind) -> &ExecutorSet {
@@ -161,13 +192,11 @@ impl Executors {
 mod tests {
     use std::sync::Barrier;
 
-    use tokio::sync::oneshot;
-
     use super::*;
 
     #[tokio::test]
     async fn runs_other_tasks_while_every_hot_thread_is_blocked() {
-        let (executors, barrier) = (Executors::start_threads(1).unwrap(), Arc::new(Barrier::new(3)));
+        let (executors, barrier) = (Executors::start_threads(1, false).unwrap(), Arc::new(Barrier::new(3)));
         for is_hot in [true, false] {
             for is_reader in [true, false] {
                 let (kind, barrier) = (ExecutorKind { is_reader, is_hot }, barrier.clone());

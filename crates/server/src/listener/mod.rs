@@ -110,8 +110,11 @@ async fn serve_socket(server: Arc<Server>, state: Arc<ConnectionState>, stream: 
         return serve_connection(&server, &state, socket).await;
     };
     // The box keeps the TLS state out of the task of a plain connection.
-    Box::pin(async { serve_connection(&server, &state, handshake.accept_connection(socket).await?).await })
-        .await
+    Box::pin(async {
+        let stream = server.executors.run_handshake(async move { handshake.accept_connection(socket).await });
+        serve_connection(&server, &state, stream.await?).await
+    })
+    .await
 }
 
 async fn serve_connection(
