@@ -1,7 +1,28 @@
 # B400 and B401: repeated barriers under overload, and refusals when a site returns
 
-- **Finder:** [the run of 100 nodes](../hundred-nodes.md). No answer was wrong, there or here.
-- **Status:** Both are open. The backoff below (5755342a) is in the history without its changes, because it showed no gain and has had no independent review. Both need a saturated CPU, so neither has an expected-failure test.
+- **Finder:** [the run of 100 nodes](../hundred-nodes.md). An independent tester (a model) wrote the scripts. No answer was wrong, there or here.
+- **Status:** Both are fixed. The sections from "Method" on describe the first attempt (5755342a), a backoff alone, which showed no gain.
+
+## The fix of B400
+
+- **Symptom:** With 8,000 clients and peers that run a tenth of the time, a node answered no read at all.
+- **Cause:** A node measured only its own executors. It sent a barrier for every read and repeated it every 40 ms, so every reply was too late. Once the peers appeared unresponsive, it relayed 4,096 reads through one of them.
+- **Fix:** The first read of a reading request takes a permit of a `RequestLimit` (see [B490](b490-catalog-requests-without-admission.md)) with a target of 250 ms. The reads of one replica share a permit, so a blocked repository takes only one.
+  Reads without a responsive majority, local or relayed, have a second limit. A barrier is repeated once its age has doubled, and after 320 ms at the latest. No safety rule changes.
+- **Failed attempt:** With a target of 500 ms, a backoff of half the age, and no limit on reads without a responsive majority, the script still failed: the relayed reads kept the peers overloaded.
+- **Result:** With a debug build on a loaded machine, about 370 reads a second were answered with 8,000 clients, and about 440 with 50. 3 to 4% of the results were `no_quorum`, and most others `overloaded`.
+  The script failed once, with only timeouts of its client, at a load average near 180 on 32 cores.
+- **Cost:** Three short locks per read of a replica that has no other in progress. After lost messages, a read can wait 320 ms instead of 40 for its retry. 64 repositories whose reads are all blocked delay the others.
+  The effect on the peak rate of reads was not measured.
+- **Tests:** `replica_host::client_reads`, `admission::request_limit`, and `repeats_an_unanswered_barrier_with_a_backoff` in the simulation. Only the script covers the limit on relayed reads.
+
+## The fix of B401
+
+- **Cause:** Anti-entropy merged 64 repositories per peer at once, without a rate limit, and the peers answer on threads that have priority over their clients.
+- **Fix:** A node whose reads are congested says so in its heartbeats for 5 s. Each node then merges at most 50 repositories a second in the groups that it shares with it, and skips those that another peer has supplied meanwhile.
+- **Cost:** During a lasting overload, catch-up is slow, so the missed updates have fewer than five copies for longer. A node of release 0.7.0 neither reports nor yields.
+- **Tests:** `anti_entropy::pacing`. The first script calibrated a rate against the machine's speed, and was unreliable. Its replacement saturates the healthy nodes by pausing them, and counts the repositories:
+  about 400 a second without the fix, which is all of them, and under 40 with it.
 
 ## Method
 
@@ -29,7 +50,7 @@ The test `backs_off_the_retries_of_a_barrier_without_delaying_its_timeout` allow
 So few retries cannot explain the differences. On the starved machine, a second pair of runs peaked at 36,490 retries a second without the backoff and 34,866 with it, and the run with it missed more lookups: 24% against 6%.
 The other load of that machine varied between the runs, so they show neither a gain nor a loss.
 
-**Open.** At 50,000 reads a second, about 45% of the lookups failed and only about 10% were refused. `QueueDelay` measures the node's own executors, not the time that barriers wait.
+**Left by that attempt.** At 50,000 reads a second, about 45% of the lookups failed and only about 10% were refused. `QueueDelay` measures the node's own executors, not the time that barriers wait.
 
 ## B401
 

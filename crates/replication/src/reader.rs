@@ -76,6 +76,7 @@ struct Barrier<T> {
     id: Sequence,
     reads: Vec<Read<T>>,
     asked_seats: SeatSet,
+    started_at: Timestamp,
     /// The sequence of each seat that has replied to this barrier or a later one, and of the own seat.
     sequences: [Option<Sequence>; SEAT_COUNT],
 }
@@ -102,6 +103,7 @@ pub(crate) struct Reads<T> {
     has_unsent_deferrable_read: bool,
     /// When the oldest barrier is retried.
     retry_at: Option<Timestamp>,
+    retried_at: Timestamp,
     blocked_check_at: Option<Timestamp>,
     /// When a peer was last loading its replica, or a large transaction was pending. Either delays barrier replies.
     /// After a large promise or commit, it is the future time by which the peers should have processed it.
@@ -121,6 +123,7 @@ impl<T> Default for Reads<T> {
             deferred_send_at: None,
             has_unsent_deferrable_read: false,
             retry_at: None,
+            retried_at: Timestamp::ZERO,
             blocked_check_at: None,
             delayed_at: Timestamp::ZERO,
             last_barrier_at: None,
@@ -255,11 +258,19 @@ impl<H: Host> Replica<H> {
         }
     }
 
-    /// Asks the peers that the oldest barrier has not gone to, or else all peers again.
+    /// Asks the peers that the oldest barrier has not gone to, or else all peers again. That has a backoff, because
+    /// the retries of all replicas of a node would otherwise keep an overloaded peer from answering any in time.
     fn retry_barrier(&mut self) {
         let Some(oldest) = self.reads.barriers.front() else { return };
         let unasked: SeatSet =
             self.iterate_peer_seats().filter(|seat| !oldest.asked_seats.contains_seat(*seat)).collect();
+        let age = self.reads.retried_at.saturating_sub(oldest.started_at);
+        let backoff_end = self.reads.retried_at + age.min(self.settings.max_barrier_backoff);
+        if unasked.count_seats() == 0 && self.now < backoff_end {
+            self.reads.retry_at = Some(self.now + self.add_round_trips(self.settings.lag_timeout, 2));
+            return;
+        }
+        self.reads.retried_at = self.now;
         let all_seats: SeatSet = self.iterate_peer_seats().collect();
         self.reads.barriers.iter_mut().for_each(|barrier| barrier.asked_seats = all_seats);
         self.send_barrier(
@@ -286,7 +297,7 @@ impl<H: Host> Replica<H> {
         let mut sequences = [None; SEAT_COUNT];
         sequences[own_seat] = Some(self.latest_sequence);
         let reads = std::mem::take(&mut self.reads.unsent);
-        self.reads.barriers.push_back(Barrier { id, reads, asked_seats, sequences });
+        self.reads.barriers.push_back(Barrier { id, reads, asked_seats, started_at: self.now, sequences });
     }
 
     /// Sends a barrier to `seats`, and returns its id. A retry follows after `retry_delay` plus two round trips.

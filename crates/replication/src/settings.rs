@@ -25,6 +25,8 @@ pub struct Settings {
     pub deferred_barrier_interval: Duration,
     /// A barrier also goes to the remaining peers after this long plus two round trips.
     pub barrier_hedge_delay: Duration,
+    /// A barrier that all peers have got is repeated once its age has doubled, but after this at the latest.
+    pub max_barrier_backoff: Duration,
     /// A replica waits this long for a message in flight before it asks its peers for missing state.
     pub catch_up_delay: Duration,
     /// A replica that is behind a peer for this long plus two round trips is lagging.
@@ -65,6 +67,7 @@ impl Default for Settings {
             max_barrier_interval: Duration::from_millis(1),
             deferred_barrier_interval: Duration::from_millis(2),
             barrier_hedge_delay: Duration::from_millis(5),
+            max_barrier_backoff: Duration::from_millis(320),
             catch_up_delay: Duration::from_millis(3),
             lag_timeout: Duration::from_millis(40),
             max_missing_count: 256,

@@ -6,6 +6,8 @@ use refquorum_cluster::RequestLimit;
 
 use crate::route::AdminRoute;
 
+/// A third of the timeout of one update of a replica.
+const TARGET_LATENCY: Duration = Duration::from_millis(500);
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A listing asks every group and is much slower than a write, so it has its own limit.
@@ -17,8 +19,8 @@ pub(crate) struct CatalogLimits {
 impl Default for CatalogLimits {
     fn default() -> Self {
         Self {
-            writes: RequestLimit::new("changes of repositories", QUEUE_TIMEOUT),
-            listings: RequestLimit::new("listings of repositories", QUEUE_TIMEOUT),
+            writes: RequestLimit::new("changes of repositories", TARGET_LATENCY, QUEUE_TIMEOUT),
+            listings: RequestLimit::new("listings of repositories", TARGET_LATENCY, QUEUE_TIMEOUT),
         }
     }
 }
@@ -27,7 +29,10 @@ impl CatalogLimits {
     pub fn select_limit(&self, route: AdminRoute<'_>) -> Option<&RequestLimit> {
         use AdminRoute::*;
         match route {
-            CreateRepository(_) | UpdateRepository(_) | DeleteRepository(_) | UndeleteRepository(_)
+            CreateRepository(_)
+            | UpdateRepository(_)
+            | DeleteRepository(_)
+            | UndeleteRepository(_)
             | RenameRepository(_) => Some(&self.writes),
             ListAllRepositories | ListRepositories { .. } => Some(&self.listings),
             _ => None,

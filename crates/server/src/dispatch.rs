@@ -44,6 +44,8 @@ const NODE_HEADER: HeaderName = HeaderName::from_static("refquorum-node");
 const LONG_POLL_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// How long a failed request may take to send the rest of its body before its connection is closed.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
+/// A catalog request that takes longer waits for a stalled node, and must not block the requests to other groups.
+const MAX_PERMIT_TIME: Duration = Duration::from_secs(10);
 
 pub(crate) async fn handle_request(
     server: &Arc<Server>,
@@ -231,7 +233,11 @@ async fn serve_limited_call(
         permit.record_success();
         return run_attempts(call, Route::Admin(route), None).await;
     }
-    let result = run_attempts(call, Route::Admin(route), None).await;
+    let mut attempts = std::pin::pin!(run_attempts(call, Route::Admin(route), None));
+    let Ok(result) = tokio::time::timeout(MAX_PERMIT_TIME, &mut attempts).await else {
+        drop(permit);
+        return attempts.await;
+    };
     if result.as_ref().map_or_else(Error::is_rejection, |response| !response.status().is_server_error()) {
         permit.record_success();
     }
@@ -288,7 +294,8 @@ fn admit_request(server: &Server, route: Route<'_>, origin: Origin<'_>) -> Resul
         let max_count = server.connections.get_max_count();
         return Err(Error::from_overload(format_args!("this node has its limit of {max_count} connections")));
     }
-    server.executors.get_queue_delay().admit_read()
+    let result = server.executors.get_queue_delay().admit_read();
+    result.inspect_err(|_| server.cluster.repositories.record_read_congestion())
 }
 
 fn check_running(server: &Server) -> Result<()> {
@@ -387,6 +394,9 @@ async fn serve_repository_route(
         }
         batch => batch?,
     };
+    if is_read {
+        repository.require_read_admission();
+    }
     let result = match route {
         RepositoryRoute::ReadRef { name } => refs::read_ref(call, repository, name).await,
         RepositoryRoute::UploadPack => fetch::serve_upload_pack(call, repository).await,

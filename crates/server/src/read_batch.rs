@@ -103,6 +103,7 @@ impl ReadBatch {
             Err(ClusterError::Moved) => ClusterError::Moved,
             Err(ClusterError::Elsewhere(nodes)) => ClusterError::Elsewhere(nodes.clone()),
             Err(ClusterError::NoQuorum(cause)) => ClusterError::NoQuorum(cause.clone()),
+            Err(ClusterError::Overloaded(cause)) => ClusterError::Overloaded(cause.clone()),
             Err(error) => ClusterError::Overloaded(error.to_string()),
         };
         Err(error.into())

@@ -87,8 +87,17 @@ pub(crate) async fn forward_route(call: &Call<'_>, nodes: &[NodeId], route: Rout
         }
         Ok(request)
     };
+    let permit = match call.hop_count == 0 && route.is_read() && is_ref_read(call, route) {
+        true => call.server.cluster.repositories.admit_relayed_read().await?,
+        false => None,
+    };
     match (forward_call(call, nodes, route.is_write(), create_request).await?, route) {
-        (Forwarded::Response(response), _) => Ok(response),
+        (Forwarded::Response(response), _) => {
+            if let Some(permit) = permit.filter(|_| !response.status().is_server_error()) {
+                permit.record_success();
+            }
+            Ok(response)
+        }
         (Forwarded::Committed(names), Route::Repository(_, RepositoryRoute::UpdateRefs)) => {
             Ok(build_transaction_response(names.len()))
         }

@@ -106,6 +106,7 @@ fn generate_settings(random: &mut Random, is_arbitrary: bool) -> Settings {
         max_barrier_interval: defaults.max_barrier_interval / divisor,
         deferred_barrier_interval: defaults.deferred_barrier_interval / divisor,
         barrier_hedge_delay: scale(defaults.barrier_hedge_delay),
+        max_barrier_backoff: defaults.max_barrier_backoff / divisor,
         catch_up_delay: scale(defaults.catch_up_delay),
         lag_timeout: scale(defaults.lag_timeout),
         max_missing_count: 64 / divisor as usize,

@@ -622,3 +622,35 @@ fn answers_reads_without_the_commit_of_a_paused_coordinator() {
     simulation.resume_node(0);
     measure_operation(simulation, push, COMMITTED);
 }
+
+#[test]
+fn repeats_an_unanswered_barrier_with_a_backoff() {
+    let simulation = &mut start_cluster(0, 0);
+    let (selector, settings) = (Selector::Name(RefName::from_trusted("refs/a/c")), Settings::default());
+    let request_count = Rc::new(RefCell::new(0));
+    let drop_messages = |simulation: &mut Simulation| {
+        let request_count = request_count.clone();
+        simulation.set_message_filter(move |envelope| {
+            let is_request = envelope.receiver == 1 && matches!(envelope.message, Message::Barrier(_));
+            *request_count.borrow_mut() += usize::from(is_request);
+            Delivery::Drop
+        });
+    };
+    for loss_time in [100, 400, 1000].map(Duration::from_millis) {
+        drop_messages(simulation);
+        let id = simulation.start_read(0, selector.clone(), true);
+        simulation.advance_time(loss_time).unwrap();
+        simulation.set_message_filter(|_| Delivery::Deliver);
+        let latency = measure_operation(simulation, id, Some(Outcome::Read(Ok(()))));
+        assert!(
+            latency < loss_time + loss_time.min(settings.max_barrier_backoff) + 3 * settings.lag_timeout,
+            "latency={latency:?}"
+        );
+    }
+    request_count.take();
+    drop_messages(simulation);
+    let id = simulation.start_read(0, selector, true);
+    let latency = measure_operation(simulation, id, Some(Outcome::Read(Err(ReadError::NoQuorum))));
+    assert!(latency < settings.request_timeout + 3 * settings.lag_timeout, "latency={latency:?}");
+    assert!(*request_count.borrow() <= 9, "request_count={request_count:?}");
+}

@@ -1,76 +1,72 @@
 #!/usr/bin/env python3
-"""P11 and P76: the return of a site does not make the healthy nodes miss requests (B401).
+"""P11 and P76: the catch-up of a returning site yields to the clients of the healthy nodes (B401).
 
-Trigger: the west is down while 6,000 repositories are created. The other three nodes share one core, and east-1 gets
-reads at 85% of the rate that it has reached in a closed loop, which is lowered by 15% until under 2% are missed. The west then starts.
-Expected: the share of the reads that fail or take over 1 s stays below 5%, as before the start.
-Actual: the catch-up has no rate limit, and takes the CPU time of those reads.
-Control: the west stays down.
+Trigger: the west is down while 4,000 repositories are created. The other three nodes run for 20 ms of every 100 ms, so
+1,000 clients that read 400 older repositories through east-1 saturate them on any machine. The west then starts.
+Expected: while those clients wait, each western node catches up on at most 100 repositories a second, and on all of
+them once the load has ended. At most 5% of the reads get neither an answer nor `overloaded`.
+Actual: the catch-up has no rate limit, and runs on threads that have priority over the reads.
+Control: the west stays down until the load has ended.
 """
 
-import asyncio
-import multiprocessing
+import collections
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from stress_support import IS_CONTROL, AsyncClient, restrict_cores, run_retrying_clients, select_cores
-from support import Cluster, Verdict, run_test
+from stress_support import IS_CONTROL, run_retrying_clients, throttle_processes
+from support import Cluster, Verdict, run_test, wait_until
 
-WEST, REPOSITORY_COUNT, PHASE_SECONDS, LOAD_SHARE = ["west-1", "west-2"], 6000, 12, 0.85
-PROCESS_COUNT, CLIENTS_PER_PROCESS = 2, 500
+WEST, READ_COUNT, MISSED_COUNT, CLIENT_COUNT = ["west-1", "west-2"], 400, 4000, 1000
+START_DELAY_SECONDS, WINDOW_SECONDS, MAX_RATE = 4, 10, 100
 
 
 def build_request() -> tuple[str, str]:
-    return "GET", f"/api/v1/repos/acme/app-{random.randrange(REPOSITORY_COUNT)}/refs"
+    return "GET", f"/api/v1/repos/read/app-{random.randrange(READ_COUNT)}/refs"
 
 
-def run_paced_clients(address: str, token: str, rate: float) -> list[bool]:
-    """Returns whether each read was answered within 1 s of its scheduled time."""
-    results, start_time, interval = [], time.monotonic(), CLIENTS_PER_PROCESS / rate
+def create_repositories(cluster: Cluster, owner: str, count: int) -> None:
+    def create_repository(index: int) -> None:
+        path = f"repos/{owner}/app-{index}"
+        assert wait_until(lambda: cluster.call_api("east-1", "PUT", path)[0] in (201, 409), 30), f"cannot create {path}"
 
-    async def run_client(offset: float) -> None:
-        client, scheduled_time = AsyncClient(address, token), start_time + offset
-        while scheduled_time < start_time + PHASE_SECONDS:
-            await asyncio.sleep(scheduled_time - time.monotonic())
-            is_late = time.monotonic() > scheduled_time + 1
-            is_answered = not is_late and await client.send_request(*build_request()) == "ok"
-            results.append(is_answered and time.monotonic() < scheduled_time + 1)
-            scheduled_time += interval
-        client.close_connection()
-
-    async def run_clients() -> None:
-        await asyncio.gather(*(run_client(index / rate) for index in range(CLIENTS_PER_PROCESS)))
-
-    random.seed()
-    asyncio.run(run_clients())
-    return results
+    with ThreadPoolExecutor(32) as executor:
+        list(executor.map(create_repository, range(count)))
 
 
-def measure_missed_share(cluster: Cluster, rate: float) -> float:
-    with multiprocessing.Pool(PROCESS_COUNT) as pool:
-        arguments = [(cluster.addresses["east-1"], cluster.admin_token, rate / PROCESS_COUNT)] * PROCESS_COUNT
-        results = sum(pool.starmap(run_paced_clients, arguments), [])
-    return results.count(False) / len(results)
+def count_loaded_replicas(cluster: Cluster, node: str) -> int:
+    """A started node loads a replica for each read repository, and one for each creation that it catches up on."""
+    lines = cluster.send_request(node, "GET", "/metrics")[1].decode().splitlines()
+    return next((int(line.split()[1]) for line in lines if line.startswith("refquorum_loaded_replicas ")), 0)
+
+
+def measure_catch_up(cluster: Cluster) -> float:
+    time.sleep(START_DELAY_SECONDS)
+    if IS_CONTROL:
+        return 0
+    start_time = time.monotonic()
+    cluster.start_nodes(WEST)
+    time.sleep(max(0, start_time + WINDOW_SECONDS - time.monotonic()))
+    loaded_count = max(count_loaded_replicas(cluster, node) for node in WEST)
+    return max(0, loaded_count - READ_COUNT) / (time.monotonic() - start_time)
 
 
 def test_returning_site(cluster: Cluster) -> Verdict:
+    create_repositories(cluster, "read", READ_COUNT)
     cluster.kill_nodes(WEST)
     time.sleep(2)
-    with ThreadPoolExecutor(200) as executor:
-        list(executor.map(cluster.create_repository, (f"acme/app-{index}" for index in range(REPOSITORY_COUNT))))
-    run_retrying_clients(cluster, ["east-1"], 300, 5, build_request, 5)
-    cores = set(select_cores(1))
-    for pid in cluster.get_pids().values():
-        restrict_cores(pid, cores)
-    results = run_retrying_clients(cluster, ["east-1"], 300, 6, build_request, 5)
-    rate = LOAD_SHARE * sum(result == "ok" and time > 2 for time, result in results) / 4
-    while (earlier_share := measure_missed_share(cluster, rate)) >= 0.02:
-        assert rate > 100, f"{earlier_share:.0%} of {rate:.0f} reads/s are missed before the trigger"
-        rate *= LOAD_SHARE
-    cluster.start_nodes([] if IS_CONTROL else WEST)
-    share = measure_missed_share(cluster, rate)
-    return share < 0.05, f"missed share of {rate:.0f} reads/s: {earlier_share:.1%} before the start, and {share:.1%} after it"
+    create_repositories(cluster, "missed", MISSED_COUNT)
+    healthy_pids = [pid for node, pid in cluster.get_pids().items() if node not in WEST]
+    with throttle_processes(healthy_pids, 20), ThreadPoolExecutor(1) as executor:
+        measurement = executor.submit(measure_catch_up, cluster)
+        results = run_retrying_clients(cluster, ["east-1"], CLIENT_COUNT, START_DELAY_SECONDS + WINDOW_SECONDS + 1, build_request, 5)
+        rate = measurement.result()
+    cluster.start_nodes(WEST if IS_CONTROL else [])
+    is_complete = all(wait_until(lambda node=node: count_loaded_replicas(cluster, node) >= MISSED_COUNT, 40) for node in WEST)
+    counts = collections.Counter(result for seconds, result in results if seconds > START_DELAY_SECONDS)
+    missed_count = counts.total() - counts["ok"] - counts["overloaded"]
+    message = f"catch-up of {rate:.0f} repositories/s under load, is_complete={is_complete} after it; reads={dict(counts)}"
+    return rate <= MAX_RATE and is_complete and counts["ok"] > 0 and missed_count <= 0.05 * counts.total(), message
 
 
 run_test(test_returning_site, "--far-rtt", "1ms", "--set", "worker_threads=2")

@@ -1,6 +1,6 @@
 //! Limits the requests of one kind that a node has in progress to those that it can complete before their timeouts.
 //!
-//! The limit is a minimum plus the number of successes in about the last [`TARGET_LATENCY`]. By Little's law, a
+//! The limit is a minimum plus the number of successes in about the last `target_latency`. By Little's law, a
 //! request then takes about that long at most, wherever the bottleneck is. The excess waits here, where it costs the
 //! peers nothing, or is refused.
 
@@ -13,17 +13,19 @@ use tokio::time::Instant;
 
 use crate::{Error, Result};
 
-/// A third of the timeout of a read or an update of a replica.
-const TARGET_LATENCY: Duration = Duration::from_millis(500);
 /// This many requests may run however slow they are.
 pub(crate) const MIN_LIMIT: usize = 64;
 /// For `OVERLOAD_TIME` after a refusal, a request that finds this many waiting is refused at once.
 const MAX_OVERLOADED_QUEUE_LENGTH: usize = 64;
 const OVERLOAD_TIME: Duration = Duration::from_secs(1);
+/// The requests are congested once this many are in progress beyond those that `CONGESTED_LATENCY` explains.
+const MIN_CONGESTED_COUNT: usize = MIN_LIMIT / 2;
+const CONGESTED_LATENCY: Duration = Duration::from_millis(100);
 
 pub struct RequestLimit {
     /// The plural that names the requests in a refusal.
     description: &'static str,
+    target_latency: Duration,
     queue_timeout: Duration,
     permits: Semaphore,
     queue_length: AtomicUsize,
@@ -33,7 +35,7 @@ pub struct RequestLimit {
 struct LimitState {
     /// The permits that are available or held.
     permit_count: usize,
-    /// As of `updated_at`. It decays with the time constant `TARGET_LATENCY`.
+    /// As of `updated_at`. It decays with the time constant `target_latency`.
     success_count: f64,
     updated_at: Instant,
     refused_at: Option<Instant>,
@@ -47,7 +49,7 @@ pub struct RequestPermit<'a> {
 }
 
 /// Is counted in an atomic counter until it is dropped.
-pub(super) struct CounterGuard<'a>(&'a AtomicUsize);
+pub(crate) struct CounterGuard<'a>(&'a AtomicUsize);
 
 impl<'a> CounterGuard<'a> {
     /// Also returns the previous value of `counter`.
@@ -63,7 +65,8 @@ impl Drop for CounterGuard<'_> {
 }
 
 impl RequestLimit {
-    pub fn new(description: &'static str, queue_timeout: Duration) -> Self {
+    /// `target_latency` must be well below the timeouts of the requests.
+    pub fn new(description: &'static str, target_latency: Duration, queue_timeout: Duration) -> Self {
         let state = LimitState {
             permit_count: MIN_LIMIT,
             success_count: 0.0,
@@ -72,6 +75,7 @@ impl RequestLimit {
         };
         Self {
             description,
+            target_latency,
             queue_timeout,
             permits: Semaphore::new(MIN_LIMIT),
             queue_length: AtomicUsize::new(0),
@@ -83,7 +87,7 @@ impl RequestLimit {
     fn update_limit(&self, state: &mut LimitState, success_count: f64) -> bool {
         let now = Instant::now();
         let elapsed = now - std::mem::replace(&mut state.updated_at, now);
-        state.success_count *= (-elapsed.div_duration_f64(TARGET_LATENCY)).exp();
+        state.success_count *= (-elapsed.div_duration_f64(self.target_latency)).exp();
         state.success_count += success_count;
         let limit = MIN_LIMIT + state.success_count as usize;
         if state.permit_count < limit {
@@ -98,9 +102,17 @@ impl RequestLimit {
         RequestPermit { limit: self, permit: Some(permit), has_succeeded: false }
     }
 
-    pub(super) fn try_acquire_permit(&self) -> Option<RequestPermit<'_>> {
+    pub(crate) fn try_acquire_permit(&self) -> Option<RequestPermit<'_>> {
         self.update_limit(&mut self.state.lock(), 0.0);
         self.permits.try_acquire().ok().map(|permit| self.wrap_permit(permit))
+    }
+
+    /// Returns whether many requests are in progress, and take long on average.
+    pub(crate) fn is_congested(&self) -> bool {
+        let state = self.state.lock();
+        let explained_count = state.success_count * CONGESTED_LATENCY.div_duration_f64(self.target_latency);
+        state.permit_count.saturating_sub(self.permits.available_permits())
+            > MIN_CONGESTED_COUNT + explained_count as usize
     }
 
     /// A burst waits for up to `queue_timeout`. During a lasting overload, the queue is short.
@@ -151,6 +163,8 @@ mod tests {
 
     use super::*;
 
+    const TARGET_LATENCY: Duration = Duration::from_millis(500);
+
     #[derive(Debug, Default)]
     struct Counts {
         success_count: usize,
@@ -188,7 +202,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn keeps_the_throughput_during_an_overload_and_refuses_nothing_after_it() {
-        let limit = RequestLimit::new("requests", Duration::from_secs(2));
+        let limit = RequestLimit::new("requests", TARGET_LATENCY, Duration::from_secs(2));
         for (client_count, is_overloaded) in [(5000, true), (600, false)] {
             let counts = run_clients(&limit, client_count, Duration::from_millis(2)).await;
             assert!(counts.success_count >= 4500 && counts.timeout_count == 0, "counts={counts:?}");
@@ -198,8 +212,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn admits_few_slow_requests_and_a_burst_of_fast_ones() {
-        for (request_count, latency) in [(MIN_LIMIT, Duration::from_mins(1)), (20_000, Duration::from_millis(50))] {
-            let limit = RequestLimit::new("requests", Duration::from_secs(10));
+        for (request_count, latency) in
+            [(MIN_LIMIT, Duration::from_mins(1)), (20_000, Duration::from_millis(50))]
+        {
+            let limit = RequestLimit::new("requests", TARGET_LATENCY, Duration::from_secs(10));
             let run_request = async |_| {
                 let permit = limit.acquire_permit().await.unwrap();
                 sleep(latency).await;

@@ -1,6 +1,7 @@
 //! Finds the repositories in which this node missed an update, at a cost that follows the change rate of its groups.
 
 mod change_feed;
+mod pacing;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use self::change_feed::{ChangeFeed, FeedPage};
+use self::pacing::MergePacing;
 use crate::context::{NodeContext, read_metadata};
 use crate::encoding::encode_value;
 use crate::environment::TaskHandle;
@@ -49,6 +51,7 @@ pub(crate) struct AntiEntropy {
     positions: Mutex<HashMap<NodeId, LogPosition>>,
     /// Begins at the first request of a peer.
     feed: Mutex<Option<ChangeFeed>>,
+    pacing: MergePacing,
 }
 
 impl Service for AntiEntropy {
@@ -68,6 +71,7 @@ impl AntiEntropy {
             replicas,
             positions: Mutex::default(),
             feed: Mutex::default(),
+            pacing: MergePacing::default(),
         }
     }
 
@@ -229,8 +233,8 @@ impl AntiEntropy {
                     .context
                     .run_blocking(move || anti_entropy.select_different_repositories(page.digests))
                     .await?;
-                let merges =
-                    stream::iter(different).map(|repository| self.merge_repository(peer, repository));
+                let merges = stream::iter(different)
+                    .map(|(repository, digest)| self.merge_repository(peer, repository, digest));
                 let results: Vec<RpcResult<()>> =
                     merges.buffer_unordered(CONCURRENT_REPOSITORY_COUNT).collect().await;
                 results.into_iter().collect::<RpcResult<()>>()?;
@@ -252,18 +256,26 @@ impl AntiEntropy {
     fn select_different_repositories(
         &self,
         digests: Vec<(RepositoryId, u128)>,
-    ) -> io::Result<Vec<RepositoryId>> {
+    ) -> io::Result<Vec<(RepositoryId, u128)>> {
         let mut different = Vec::new();
         for (repository, digest) in digests {
             if self.replicas.get_local_digest(&repository)? != digest {
-                different.push(repository);
+                different.push((repository, digest));
             }
         }
         Ok(different)
     }
 
-    /// Returns once the local replica includes everything that `peer` had when the call began.
-    async fn merge_repository(self: &Arc<Self>, peer: NodeId, repository: RepositoryId) -> RpcResult<()> {
+    /// Returns once the local replica includes everything that `peer` had when it reported `digest`.
+    async fn merge_repository(
+        self: &Arc<Self>,
+        peer: NodeId,
+        repository: RepositoryId,
+        digest: u128,
+    ) -> RpcResult<()> {
+        if !self.wait_for_merge_turn(&repository, digest).await? {
+            return Ok(());
+        }
         let (started_at, start_sequence) = (Instant::now(), self.context.allocate_sequence());
         let mut delay = self.context.transport.get_round_trip(peer).ok_or("the peer is unresponsive")?;
         while started_at.elapsed() < REPOSITORY_TIMEOUT {

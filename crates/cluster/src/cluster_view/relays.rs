@@ -132,6 +132,11 @@ impl NodeContext {
         if relays.is_empty() { Ok(()) } else { Err(Error::Elsewhere(relays)) }
     }
 
+    /// Returns whether this node lacks the majority of a group, and a peer may reach it.
+    pub(crate) fn may_use_relays(&self) -> bool {
+        !self.peer_connectivity.is_uniform() && !self.list_groups_without_majority().is_empty()
+    }
+
     /// Like `check_connectivity`, for an administrative request.
     pub fn check_system_connectivity(&self, hop_count: u8) -> Result<()> {
         self.check_connectivity(RepositoryId::SYSTEM.group, hop_count)

@@ -32,7 +32,7 @@ pub struct Cluster {
     pub context: Arc<NodeContext>,
     transfer: Arc<ObjectTransfer>,
     pub(crate) replicas: Arc<ReplicaHost>,
-    anti_entropy: Arc<AntiEntropy>,
+    pub(crate) anti_entropy: Arc<AntiEntropy>,
     pub membership: Arc<MembershipDriver>,
     pub repositories: Arc<Repositories>,
     pub divergences: Arc<Divergences>,

@@ -34,6 +34,8 @@ struct Heartbeat {
     event_stamp: Stamp,
     #[serde(with = "refquorum_types::added_field")]
     is_shutting_down: bool,
+    #[serde(with = "refquorum_types::added_field")]
+    has_congested_reads: bool,
 }
 
 #[cfg(test)]
@@ -68,6 +70,7 @@ impl PeerHandler for PeerEndpoint {
             has_incomplete_replicas: health.has_incomplete_replicas,
             event_stamp: context.export_event_stamp(),
             is_shutting_down: health.is_shutting_down,
+            has_congested_reads: self.0.replicas.has_congested_reads(),
         };
         encode_value(&heartbeat).into()
     }
@@ -90,6 +93,7 @@ impl PeerHandler for PeerEndpoint {
                     self.0.context.record_health(sender, health, &heartbeat.connectivity);
                     self.0.context.record_connectivity(sender, heartbeat.connectivity);
                     self.0.anti_entropy.record_position(sender, heartbeat.indexed_position);
+                    self.0.anti_entropy.record_congestion(sender, heartbeat.has_congested_reads);
                     self.0.transfer.record_disk_space(sender, heartbeat.disk_space);
                     let may_lack_objects =
                         heartbeat.has_incomplete_replicas || self.0.transfer.is_peer_in_reserve(sender);

@@ -2,6 +2,7 @@
 
 #[cfg(test)]
 mod attachment_tests;
+pub(crate) mod client_reads;
 mod driver;
 pub(crate) mod endorsements;
 pub(crate) mod frames;
@@ -28,6 +29,7 @@ pub(crate) use refquorum_replication::ReadOptions;
 use refquorum_replication::Settings;
 use tokio::sync::Semaphore;
 
+use self::client_reads::ClientReads;
 pub(crate) use self::driver::Event;
 pub(crate) use self::host::NodeHost;
 pub(crate) use self::objects::list_common_tips;
@@ -45,6 +47,7 @@ pub(crate) struct ReplicaHost {
     pub table: ReplicaTable,
     settings: Arc<Settings>,
     timers: Timers,
+    client_reads: ClientReads,
     revocations: RevocationTracker,
     waiting_frames: Arc<Semaphore>,
     verifying_frames: Arc<Semaphore>,
@@ -73,6 +76,7 @@ impl ReplicaHost {
             table: ReplicaTable::default(),
             settings: Arc::new(Settings { max_registers_size, ..Settings::default() }),
             timers: Timers::default(),
+            client_reads: ClientReads::default(),
             revocations: RevocationTracker::default(),
             waiting_frames: Arc::new(Semaphore::new(frames::MAX_WAITING_FRAME_COUNT)),
             verifying_frames: Arc::new(Semaphore::new(frames::MAX_VERIFYING_FRAME_COUNT)),

@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::hash::BuildHasher;
 use std::io;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -55,6 +55,8 @@ pub(crate) struct ReplicaHandle {
     /// Held while the replica completes an erasure.
     pub erasure_lock: tokio::sync::Mutex<()>,
     pub(crate) confirmation: Arc<Confirmation>,
+    /// The reads of clients that are in progress with a permit of their own.
+    pub(super) read_permit_count: AtomicUsize,
     pub(super) queue: SpinningMutex<EventQueue>,
     pub(super) send_queues: Arc<SendQueues>,
     pub(super) view: RwLock<ReplicaView>,
@@ -167,6 +169,7 @@ impl ReplicaHost {
                 truncation_count: Arc::default(),
                 erasure_lock: tokio::sync::Mutex::new(()),
                 confirmation: self.revocations.get_confirmation(repository.group),
+                read_permit_count: AtomicUsize::new(0),
                 queue: SpinningMutex::default(),
                 send_queues: Arc::default(),
                 view: RwLock::default(),

@@ -49,7 +49,7 @@ use crate::object_transfer::ObjectTransfer;
 use crate::replica_host::ReplicaHost;
 use crate::replica_host::intents::Intents;
 use crate::rpc::{Router, Service};
-use crate::{Credential, NodeContext, Result};
+use crate::{Credential, NodeContext, RequestPermit, Result};
 
 /// Creates, finds and lists repositories.
 pub struct Repositories {
@@ -112,6 +112,16 @@ impl Service for Repositories {
 }
 
 impl Repositories {
+    /// Call it before a client's read of refs is proxied, and hold the permit until the response.
+    pub async fn admit_relayed_read(&self) -> Result<Option<RequestPermit<'_>>> {
+        self.replicas.admit_relayed_read().await
+    }
+
+    /// Call it when the node refuses a read for its own load. Catch-up then yields to the clients.
+    pub fn record_read_congestion(&self) {
+        self.replicas.record_read_congestion();
+    }
+
     pub(crate) fn new(replicas: Arc<ReplicaHost>) -> Self {
         Self {
             context: replicas.context.clone(),

@@ -30,6 +30,8 @@ const INDEX_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct RootCheck {
     has_started: AtomicBool,
     has_passed: AtomicBool,
+    /// Set by [`Repository::require_read_admission`].
+    needs_admission: AtomicBool,
 }
 const CONNECTIVITY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -181,6 +183,11 @@ impl Repository {
         self.root_check.has_passed.store(true, Ordering::Release);
     }
 
+    /// Lets the reads fail with [`Error::Overloaded`] until one has succeeded. Call it for a request that only reads.
+    pub fn require_read_admission(&self) {
+        self.root_check.needs_admission.store(true, Ordering::Relaxed);
+    }
+
     /// Once this is true, [`Self::confirm_root`] proves nothing to a request that arrives later.
     pub fn has_started_read(&self) -> bool {
         self.root_check.has_started.load(Ordering::Acquire)
@@ -267,8 +274,15 @@ impl Repository {
         let hold_ballot = |scope: &RefName| Event::HoldBallot(scope.clone(), Priority::Speculative);
         let holds = scopes.iter().filter(|scope| self.is_private_scope(scope)).map(hold_ballot).collect();
         self.root_check.has_started.store(true, Ordering::Release);
-        let read = self.repositories.replicas.read_registers(&self.handle, selectors.clone(), options, holds);
-        match read.await {
+        let replicas = &self.repositories.replicas;
+        let read = std::pin::pin!(replicas.read_registers(&self.handle, selectors.clone(), options, holds));
+        let result = if self.root_check.needs_admission.load(Ordering::Relaxed) && !self.has_confirmed_root()
+        {
+            replicas.run_client_read(&self.handle, read).await?
+        } else {
+            read.await
+        };
+        match result {
             Ok(registers) => {
                 check_registers(self, &registers)?;
                 if self.repositories.context.incomplete_replicas.contains_replica(&self.handle.id) {
