@@ -7,7 +7,7 @@ use bytes::Bytes;
 use http::header::AUTHORIZATION;
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Request, StatusCode};
-use refquorum_cluster::{Error as ClusterError, detect_repetition};
+use refquorum_cluster::{Error as ClusterError, RequestLimit, detect_repetition};
 use refquorum_git::upload_pack::ProtocolVersion;
 use refquorum_transport::Body;
 use refquorum_types::RepositoryName;
@@ -45,6 +45,8 @@ const NODE_HEADER: HeaderName = HeaderName::from_static("refquorum-node");
 const LONG_POLL_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// How long a failed request may take to send the rest of its body before its connection is closed.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
+/// A catalog request that takes longer waits for a stalled node, and must not block the requests to other groups.
+const MAX_PERMIT_TIME: Duration = Duration::from_secs(10);
 
 pub(crate) async fn handle_request(
     server: &Arc<Server>,
@@ -219,8 +221,42 @@ async fn serve_call(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryNa
         {
             return Box::pin(forward_route(call, &relays, route)).await;
         }
+        if let Route::Admin(admin_route) = route
+            && let Some(limit) = call.server.catalog_limits.select_limit(admin_route)
+        {
+            return Box::pin(serve_limited_call(call, admin_route, scope, limit)).await;
+        }
         Box::pin(call.confirm_admin_token(scope)).await?;
     }
+    run_attempts(call, route, name).await
+}
+
+/// Takes a permit of `limit` before the request costs a peer anything.
+async fn serve_limited_call(
+    call: &Call<'_>,
+    route: AdminRoute<'_>,
+    scope: AdminScope<'_>,
+    limit: &RequestLimit,
+) -> Result<Response> {
+    let permit = limit.acquire_permit().await?;
+    call.confirm_admin_token(scope).await?;
+    if repositories::is_fork_or_purge(call, route).await {
+        // Its duration depends on the size of a repository, so its permit would block other requests without a load.
+        permit.record_success();
+        return run_attempts(call, Route::Admin(route), None).await;
+    }
+    let mut attempts = std::pin::pin!(run_attempts(call, Route::Admin(route), None));
+    let Ok(result) = tokio::time::timeout(MAX_PERMIT_TIME, &mut attempts).await else {
+        drop(permit);
+        return attempts.await;
+    };
+    if result.as_ref().map_or_else(Error::is_rejection, |response| !response.status().is_server_error()) {
+        permit.record_success();
+    }
+    result
+}
+
+async fn run_attempts(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryName>) -> Result<Response> {
     let is_read = route.is_read();
     let (mut attempt_index, mut is_first_attempt) = (0, true);
     while attempt_index < MAX_ATTEMPT_COUNT {
@@ -279,7 +315,8 @@ fn admit_request(server: &Server, route: Route<'_>, origin: Origin<'_>) -> Resul
         let max_count = server.connections.get_max_count();
         return Err(Error::from_overload(format_args!("this node has its limit of {max_count} connections")));
     }
-    server.executors.get_queue_delay().admit_read()
+    let result = server.executors.get_queue_delay().admit_read();
+    result.inspect_err(|_| server.cluster.repositories.record_read_congestion())
 }
 
 fn check_running(server: &Server) -> Result<()> {
@@ -385,6 +422,9 @@ async fn serve_repository_route(
         && let Some(response) = Box::pin(find_former_result(call, name, route, Some(repository))).await?
     {
         return Ok(response);
+    }
+    if is_read {
+        repository.require_read_admission();
     }
     let result = match route {
         RepositoryRoute::ReadRef { name } => refs::read_ref(call, repository, name).await,

@@ -10,6 +10,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::blocking::BlockingTasks;
 use crate::budget::Budgets;
+use crate::catalog_limits::CatalogLimits;
 use crate::clone_queue::CloneQueues;
 use crate::connection::{ConnectionTable, Executors};
 use crate::error::NodeError;
@@ -62,7 +63,8 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     let tls_acceptor = config.http.tls.as_ref().map(load_acceptor).transpose()?.map(RwLock::new);
     let address = config.http.listen_address;
     let connections = ConnectionTable::new(&config.limits);
-    let executors = Executors::start_threads(config.worker_threads).map_err(NodeError::Thread)?;
+    let executors =
+        Executors::start_threads(config.worker_threads, tls_acceptor.is_some()).map_err(NodeError::Thread)?;
     let cluster = Cluster::start_node(config).await?;
     cluster.context.set_token_keys(&token_keys);
 
@@ -90,6 +92,7 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         tls_acceptor,
         connections,
         executors,
+        catalog_limits: CatalogLimits::default(),
         shutdown: Shutdown::default(),
     });
     server.cluster.proxy.set_handler(Box::new(PeerRequestHandler(server.clone())));

@@ -52,7 +52,7 @@ use crate::replica_host::ReplicaHost;
 use crate::replica_host::intents::Intents;
 use crate::rpc::{Router, Service};
 pub use crate::tables::registers::fork_sources::Serial;
-use crate::{Credential, NodeContext, Result};
+use crate::{Credential, NodeContext, RequestPermit, Result};
 
 /// Creates, finds and lists repositories.
 pub struct Repositories {
@@ -117,6 +117,16 @@ impl Service for Repositories {
 }
 
 impl Repositories {
+    /// Call it before a client's read of refs is proxied, and hold the permit until the response.
+    pub async fn admit_relayed_read(&self) -> Result<Option<RequestPermit<'_>>> {
+        self.replicas.admit_relayed_read().await
+    }
+
+    /// Call it when the node refuses a read for its own load. Catch-up then yields to the clients.
+    pub fn record_read_congestion(&self) {
+        self.replicas.record_read_congestion();
+    }
+
     pub(crate) fn new(replicas: Arc<ReplicaHost>) -> Self {
         Self {
             context: replicas.context.clone(),
