@@ -37,22 +37,6 @@ pub fn start_version_6_cluster() -> TestCluster {
     cluster
 }
 
-/// The history of such an image can have entries whose purge is not recorded.
-#[test]
-fn replaces_the_data_of_a_restored_image_of_format_2() {
-    let cluster = start_version_6_cluster();
-    let remote = cluster.open_remote("fixture/renamed");
-    let (expected, message) = (remote.list_refs(WEST_1), "removing restored or excluded data");
-    assert!(!cluster.read_log(EAST_1).contains(message));
-    cluster.erase_nodes(&[EAST_1]);
-    let archive = Path::new(FIXTURE_DIRECTORY).join("format-2.tar.gz");
-    run_tar(&cluster, &["--extract", "nodes/east-1"], &archive);
-    cluster.restart_nodes(&[EAST_1]);
-    assert_contains(&cluster.read_log(EAST_1), message);
-    assert_eq!(remote.list_refs(EAST_1), expected);
-    GitRepository::clone_remote(&["--mirror", &remote.get_url(EAST_1)]).check_objects();
-}
-
 #[test]
 fn reports_a_pending_upgrade() {
     let cluster = start_version_6_cluster();

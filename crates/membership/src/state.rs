@@ -100,11 +100,6 @@ impl Occupancy {
         matches!(self.phase, Phase::Complete | Phase::Released { .. })
     }
 
-    /// Returns whether the data is rolled back, and was last copied by a release before 0.3.0.
-    pub fn is_legacy_image(&self) -> bool {
-        self.phase == Phase::RolledBack && self.map_version == 0
-    }
-
     /// Returns whether this data should contain `mark`, which is of its storage or of a later one. The mark of an
     /// earlier storage may be absent, because the merge has made up for it.
     fn should_contain(&self, mark: &Mark) -> bool {

@@ -188,18 +188,10 @@ impl<'a> SeatCopier<'a> {
     async fn prepare_copy(&self) -> RpcResult<()> {
         let (view, group) = (self.driver.context.membership.view.load_full(), self.task.group);
         let (sources, is_obsolete) = (self.require_sources()?, view.state.has_obsolete_data(group));
-        // Its history may have entries whose purge no register records, and three voters make up for a lost disk.
-        let is_discarded = sources.role == SourceRole::Voter
-            && view.state.occupancies.get(&group).is_some_and(Occupancy::is_legacy_image);
-        if is_obsolete || is_discarded || sources.role == SourceRole::Member {
+        if is_obsolete || sources.role == SourceRole::Member {
             self.driver.fetch_snapshots(&sources, &[]).await?;
         }
-        if is_obsolete || is_discarded {
-            tracing::info!(
-                group = group.0,
-                is_obsolete,
-                "removing restored or excluded data before its copy"
-            );
+        if is_obsolete {
             self.driver.remove_group(group, view.state.occupancies.get(&group).cloned()).await?;
         }
         let storage = self.driver.context.storage.clone();
