@@ -8,6 +8,7 @@
   It checked for no space, and its failure stops the node. Unlike the log, the tables of a compaction are not limited to a fraction of a small reserve.
 - **Rejected options:** Refusing the tombstones below a threshold fails the command that is meant to free space, and bounds no compaction. Deleting the entries after the collection helps only if that frees enough.
 - **Fix:** A compaction starts only if its input fits above a quarter of the reserve. Otherwise level 0 is merged into an empty level above the others, or the compaction waits. Checkpoints then continue up to 250 runs in level 0.
+  From 20 runs on, the input may take half of the free space ([B821](b821-postponed-compaction-corrupts-index.md)).
   The tree's crate does not export the type that an own strategy needs, so the storage asks the leveled strategy for its choice in advance.
 - **Cost:** While a compaction waits, lookups check more tables, and tombstones free no space in the index. If level 0 itself does not fit, writes stall after 250 checkpoints until there is space.
 - **Tests:** `full_disks::index_rewrites_no_table_that_exceeds_the_free_space`. The full reserve of 2 GiB was not tested.

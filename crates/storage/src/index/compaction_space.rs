@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use lsm_tree::AbstractTree;
 use lsm_tree::compaction::{Choice, CompactionStrategy, Leveled, PullDown};
 
-use super::{Index, MAX_PACED_LEVEL_0_RUN_COUNT};
+use super::{Index, MAX_LEVEL_0_RUN_COUNT, MAX_PACED_LEVEL_0_RUN_COUNT};
 use crate::space::{SpaceMonitor, SpaceUse};
 
 const TABLE_BYTES: u64 = 16 << 20;
@@ -17,7 +17,13 @@ impl Index {
     pub fn select_compaction(&self, space: &SpaceMonitor) -> Option<Arc<dyn CompactionStrategy>> {
         let (version, leveled) =
             (self.tree.current_version(), Leveled::default().with_table_target_size(TABLE_BYTES));
-        let has_room = |byte_count| space.measure_now().has_room(byte_count, SpaceUse::Maintenance);
+        // Checkpoints continue below the limit of maintenance, so small compactions must too.
+        let is_urgent = version.l0().run_count() >= MAX_LEVEL_0_RUN_COUNT;
+        let has_room = |byte_count| {
+            let space = space.measure_now();
+            space.has_room(byte_count, SpaceUse::Maintenance)
+                || (is_urgent && byte_count <= space.available_bytes / 2)
+        };
         // The caller runs the only compaction, so the default state is the current one.
         let is_fitting = match leveled.choose(&version, self.tree.tree_config(), &Default::default()) {
             Choice::Merge(input) => {

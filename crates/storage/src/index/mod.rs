@@ -57,8 +57,10 @@ const READER_GRACE_PERIOD: Duration = Duration::from_millis(5);
 const MAX_PACED_LEVEL_0_RUN_COUNT: usize = 8;
 /// Checkpoints wait for compaction from this number of runs in level 0.
 const MAX_LEVEL_0_RUN_COUNT: usize = 20;
-/// The same while the compaction lacks space, which only a checkpoint may free. The tree stores this count in a byte.
+/// The same while the compaction lacks space, which only a checkpoint may free.
 const MAX_POSTPONED_LEVEL_0_RUN_COUNT: usize = 250;
+/// The tree stores the run count of a level in a byte, and cannot be opened after an overflow.
+const MAX_STORED_RUN_COUNT: usize = u8::MAX as usize;
 
 pub struct Index {
     tree: AnyTree,
@@ -285,6 +287,11 @@ impl Index {
 
     /// Writes the sealed `memtable` to synced tables.
     pub fn flush_memtable(&self, memtable: Arc<BufferedMemtable>) -> io::Result<()> {
+        // The checkpoint of a shutdown does not wait for the compaction. After this error, the log keeps its records.
+        if self.tree.l0_run_count() >= MAX_STORED_RUN_COUNT {
+            let message = format!("level 0 of the index has max_run_count={MAX_STORED_RUN_COUNT} runs");
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        }
         let pacer = self.pacing.write_load.create_pacer(Urgency::Background);
         let write_tables = || {
             let result =

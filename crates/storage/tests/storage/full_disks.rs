@@ -215,3 +215,30 @@ fn index_rewrites_no_table_that_exceeds_the_free_space() {
         fixture.assert_healthy();
     }
 }
+
+/// Runs `run_count` sessions with `available_bytes` of a reserve of 8 MiB. Each shutdown adds a run to level 0.
+fn add_index_runs(fixture: &mut Fixture, available_bytes: u64, run_count: u16) {
+    fixture.options.measure_space = Arc::new(move |_| Ok((available_bytes, 64 << 20)));
+    for value in 0..run_count {
+        let storage = fixture.open_storage();
+        storage.block_until_indexed(put_state(&storage, &REPOSITORY, b"key", &value.to_be_bytes())).unwrap();
+    }
+}
+
+#[test]
+fn index_merges_small_tables_below_a_quarter_of_the_reserve() {
+    let mut fixture = Fixture::with_checkpoints();
+    add_index_runs(&mut fixture, 1 << 20, 24);
+    let _storage = fixture.open_storage();
+    wait_until("the tables are merged", || fixture.list_files("index/tables").len() <= 21);
+    fixture.assert_healthy();
+}
+
+#[test]
+fn shutdowns_without_space_for_a_compaction_keep_the_index_readable() {
+    let mut fixture = Fixture::with_checkpoints();
+    add_index_runs(&mut fixture, 0, 260);
+    let storage = fixture.open_storage();
+    storage.block_until_indexed(storage.get_last_position()).unwrap();
+    assert_eq!(storage.get_state(&REPOSITORY, b"key").unwrap().unwrap()[..], 259u16.to_be_bytes());
+}
