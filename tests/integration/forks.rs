@@ -237,6 +237,22 @@ fn erasure_names_an_existing_repository_into_which_a_fork_was_restored() {
 }
 
 #[test]
+fn restore_adds_the_origin_to_a_repository_that_has_the_exported_refs() {
+    let (cluster, directory) = (TestCluster::start_private(&[]), create_directory());
+    let (source, path) = (cluster.create_remote(), directory.path().display());
+    source.create_commit(EAST_1, &build_file_commit(MAIN, None, "secret"));
+    let restored = create_fork(&source, "restored", "HEAD");
+    cluster.run_admin(&format!("repo export {path} {}", restored.name));
+    cluster.run_admin(&format!("repo purge {}", restored.name));
+    cluster.run_admin(&format!("repo create {}", restored.name));
+    let clone = GitRepository::clone_remote(&[&source.get_url(EAST_1)]);
+    clone.run_git(&["push", &restored.get_url(EAST_1), MAIN]);
+    assert_contains(&cluster.run_admin(&format!("repo restore {path}")), "unchanged");
+    let result = source.call_api(EAST_1, "POST", "/gc", &json!({"erase": true})).expect_json(200);
+    assert_eq!(result["relatives"], json!([restored.name]));
+}
+
+#[test]
 fn purge_lists_a_restored_repository_and_its_fork_only_as_relatives() {
     let (cluster, directory) = (TestCluster::start_private(&[]), create_directory());
     let (remote, path) = (cluster.create_remote(), directory.path().display());

@@ -14,13 +14,13 @@ use super::git::{GitCommand, Head, RefListing, UNKNOWN_BRANCH, list_source, list
 use super::loose_refs::LooseRefs;
 use super::marker::{TransferKind, TransferMarker, check_transfer_finished};
 use super::omissions::{describe_lfs_omission, describe_ref_omissions};
-use super::push::{ObjectSource, Push, is_fsck_rejection, is_push_retryable};
+use super::push::{ObjectSource, Push, is_fsck_rejection, is_push_retryable, is_rejected_with};
 use super::recorded_settings::RecordedSettings;
 use super::source::{Source, parse_source_list};
 use super::upload::{Upload, is_staging_ref};
 use super::{TransferArguments, is_path_present, version_6};
 use crate::bulk::Outcome;
-use crate::client::{Client, RefMap, RepositorySettings};
+use crate::client::{Client, RefMap, RepositoryDescription, RepositorySettings};
 use crate::output::Output;
 use crate::repository::parse_object_format;
 
@@ -152,6 +152,20 @@ impl Import<'_> {
         Ok(has_settings && *refs == self.client.list_refs(self.name)?)
     }
 
+    /// Gives the repository each origin of the exported one.
+    pub fn add_origins(&self, description: &RepositoryDescription) -> Result<()> {
+        let Some(settings) = self.recorded_settings else { return Ok(()) };
+        let origin_ids = settings.origin_id.iter().chain(&settings.added_origin_ids);
+        for origin_id in origin_ids.filter(|origin_id| !description.has_origin(origin_id)) {
+            match self.client.update_settings(self.name, &json!({"origin_id": origin_id})) {
+                // The cluster version is below 8.
+                Err(error) if is_rejected_with(&error, "origin_id") => break,
+                result => drop(result?),
+            }
+        }
+        Ok(())
+    }
+
     fn clone_source(&self, source: &Source, clone: &Path) -> Result<()> {
         let run_clone = |source| {
             GitCommand::start_clone().with_source(source).with_argument(clone).run_command(self.bar).map(drop)
@@ -190,7 +204,7 @@ impl Import<'_> {
             let target_refs = &self.select_target_refs(source, &remote_refs, refs)?;
             kept_names = target_refs.keys().filter(|name| !refs.contains_key(*name)).cloned().collect();
             let description = marker.read_description()?;
-            marker.add_origins(&description)?;
+            self.add_origins(&description)?;
             if is_fast_forward && !is_created {
                 check_no_reverted_push(self, &description, source.prepare_clone(bar)?, &remote_refs, refs)?;
             }

@@ -94,20 +94,6 @@ impl<'a> TransferMarker<'a> {
         }
     }
 
-    /// Gives the repository each origin of the exported one.
-    pub fn add_origins(&self, description: &RepositoryDescription) -> Result<()> {
-        let Some(settings) = self.recorded_settings else { return Ok(()) };
-        let origin_ids = settings.origin_id.iter().chain(&settings.added_origin_ids);
-        for origin_id in origin_ids.filter(|origin_id| !description.has_origin(origin_id)) {
-            match self.client.update_settings(self.name, &json!({"origin_id": origin_id})) {
-                // The cluster version is below 8.
-                Err(error) if super::push::is_rejected_with(&error, "origin_id") => break,
-                result => drop(result?),
-            }
-        }
-        Ok(())
-    }
-
     /// Returns false if the mark `restoring` would let a repetition add a setting, which needs `--overwrite`. Any import
     /// would clear the other mark.
     pub fn can_mark_repository(&self, description: &RepositoryDescription) -> bool {

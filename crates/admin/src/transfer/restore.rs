@@ -156,6 +156,7 @@ fn restore_chain(import: &Import, chain: &Chain) -> Result<Outcome> {
         allow_missing_repository(import.client.list_refs(import.name))?.is_some_and(|refs| !refs.is_empty());
     let mut outcome = if import.is_imported(&listing.refs, |existing| existing == settings)? {
         chain.verify_bundles()?;
+        import.add_origins(&import.client.get_json(&format!("repos/{}", import.name))?)?;
         build_outcome(false, &listing.refs)
     } else {
         let objects = ChainObjects {
