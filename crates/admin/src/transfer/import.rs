@@ -16,7 +16,7 @@ use super::git::{GitCommand, Head, RefListing, UNKNOWN_BRANCH, list_source, list
 use super::loose_refs::LooseRefs;
 use super::marker::{TransferKind, TransferMarker, check_transfer_finished};
 use super::omissions::{describe_lfs_omission, describe_ref_omissions};
-use super::push::{ObjectSource, Push, is_fsck_rejection, is_push_retryable};
+use super::push::{ObjectSource, Push, is_fsck_rejection, is_push_retryable, is_rejected_with};
 use super::recorded_settings::RecordedSettings;
 use super::source::{Source, parse_source_list};
 use super::upload::{Upload, is_staging_ref};
@@ -168,6 +168,20 @@ impl Import<'_> {
         Ok(has_settings && *refs == self.client.list_refs(self.name)?)
     }
 
+    /// Gives the repository each origin of the exported one.
+    pub fn add_origins(&self, description: &RepositoryDescription) -> Result<()> {
+        let Some(settings) = self.recorded_settings else { return Ok(()) };
+        let origin_ids = settings.origin_id.iter().chain(&settings.added_origin_ids);
+        for origin_id in origin_ids.filter(|origin_id| !description.has_origin(origin_id)) {
+            match self.client.update_settings(self.name, &json!({"origin_id": origin_id})) {
+                // The cluster version is below 8.
+                Err(error) if is_rejected_with(&error, "origin_id") => break,
+                result => drop(result?),
+            }
+        }
+        Ok(())
+    }
+
     fn clone_source(&self, source: &Source, clone: &Path) -> Result<()> {
         let run_clone = |source| {
             GitCommand::start_clone().with_source(source).with_argument(clone).run_command(self.bar).map(drop)
@@ -215,7 +229,7 @@ impl Import<'_> {
                 check_no_reverted_push(self, &description, source, &remote_refs, refs)
                     .context("the repository exists, and lacks a ref of the source: pass --overwrite to create it anyway")?;
             }
-            marker.add_origins(&description)?;
+            self.add_origins(&description)?;
             // A concurrent push can make every repetition of a fast-forward fail, which would leave a mark, and so stop
             // the exports.
             let is_atomic = !marker.can_mark_repository(&description)
