@@ -1,6 +1,5 @@
 # B42: `--deepen` cut a branch
 
-- **Status:** fixed.
 - **Finder:** an independent tester (a model).
 - **Symptom:** `--deepen=3` cut `main` from 20 commits to 3 after another fetched branch was deleted.
 - **Cause:** The depth counted from every stored shallow commit of the client, also from those that no want reached.
@@ -27,17 +26,15 @@
 - **Cost:** Such a fetch fails even if the client has none of those refs. The pack request of version 0 reads all refs too.
 - **Tests:** `shallow::rejects_a_deepening_that_can_shorten_an_unchanged_branch` in `refquorum-git`. `git_differential` now protects every ref in version 0 too, and repeats a rejected fetch in version 2.
 
-## Behind about 500 newer commits that the server has
+## Behind about 500 newer commits that the server has (given up)
 
 - **Symptom:** In version 2, `--deepen=3` cuts an unchanged `main` from 20 commits to 13 in a clone with about 500 newer commits on other branches, as stock Git's server does.
 - **Cause:** After one acknowledgment, Git ends its haves with the first request that has 256 new ones. It sends the newest commits first.
 - **Failed attempt, built and undone:** If a request named 256 branches and reached every branch between the dates of its haves, the client was taken to fetch all branches, and the older ones counted as haves for the boundary.
   That passed with 600 branches of one commit. A reviewer (a model) showed that it fails with 600 of 3 commits, 60 of 10 and 5 of 300. A lower threshold would take clones of a few branches for complete ones.
-- **Failed attempt, built and undone:** Only refusing each request whose haves may be cut short. That also refused `--deepen=3` in a depth-1 clone of 300 branches, for a tag on the new boundary that the clone lacked.
-- **Fix:** Git ends its haves early only after an acknowledgment. While a ref reaches the new boundary without passing a shallow commit, a round gets none unless one of its haves moves the boundary.
-  Git then repeats that have, or else has sent all commits without one that matters. If the haves may still be cut short with such a boundary left, the request for the pack is refused.
-  The first round of what looks like a single-branch clone is acknowledged at once, and that refusal covers it too.
-- **Cost:** The withheld haves are lost, so the pack can repeat history that the client has. Without the exception for the first round, `--deepen=3` in a clone of depth 10,000 got 10,002 objects instead of 3.
-  A clone with several branches or many shallow commits still pays that, and sends all of its commits as haves. Each withheld round walks the history of all refs.
-  A clone with about 500 commits on other branches is refused, even if it lacks the ref, when its first round was acknowledged or one of several boundary commits stays in doubt.
-- **Tests:** `shallow::shortens_no_branch_behind_many_newer_commits` and `deepens_a_clone_that_lacks_a_tag_on_its_new_boundary`.
+- **Why no rule is exact:** Two clones, one with the old branch and one without, send the same requests and need different boundaries. An error would fail the second for ever. Omitting each boundary that a branch
+  of the server reaches would send it the whole history for `--deepen=1`. Git sends all haves only if none is acknowledged, but then each request omits the earlier ones,
+  and the requests of one fetch have no id under which the nodes could collect them.
+- **Failed attempt, built and undone:** Refusing each request whose haves may be cut short also refused `--deepen=3` in a depth-1 clone of 300 branches, for a tag on the new boundary that the clone lacked.
+- **Failed attempt, built and undone:** The server acknowledged no round while a ref reached the new boundary and no have moved it, so that Git sent all of its haves. That kept the branch, but the pack request
+  then had almost no haves, and [ordinary fetches got their history again](b830-deepen-resends-history.md).

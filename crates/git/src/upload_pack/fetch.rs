@@ -19,8 +19,6 @@ const MAX_LOOKED_UP_WANT_COUNT: usize = 256;
 const MAX_CHEAP_OID_COUNT: usize = 32;
 /// After an acknowledgment, Git ends its negotiation once this many haves have got none, even if it has more.
 const FINAL_HAVE_COUNT: usize = 256;
-/// Git sends this many haves in its first round, and twice as many new ones in each further round.
-const FIRST_HAVE_COUNT: usize = 16;
 const ACKNOWLEDGMENTS_PACKET: &[u8] = b"0014acknowledgments\n";
 const SHALLOW_INFO_PACKET: &[u8] = b"0011shallow-info\n";
 const PACKFILE_PACKET: &[u8] = b"000dpackfile\n";
@@ -183,7 +181,10 @@ impl FetchRequest {
         if !self.selects_shallow_by_refs() {
             return compute_update(client_shallow);
         }
-        let ref_commits = list_ref_commits(reader, refs, &want_commits)?;
+        let mut oids = want_commits.clone();
+        refs.visit_refs(ALL_REFS_PREFIX, &mut |_, target| oids.push(target.peeled.unwrap_or(target.oid)));
+        reader.charge_bytes(2 * BYTES_PER_OID * oids.len())?;
+        let ref_commits = peel_to_commits(reader, &look_up_haves(reader, &oids)?)?;
         let update = compute_update(&select_reachable(reader, client_shallow, &ref_commits)?)?;
 
         // The client leaves its clone unchanged if the request for the pack fails.
@@ -195,8 +196,8 @@ impl FetchRequest {
         if self.may_omit_haves(haves.len()) {
             check_history(
                 &ref_commits,
-                "which may shorten a branch that the client has not reported; fetch without --deepen first, or \
-                 repeat the fetch with --negotiation-tip='refs/remotes/REMOTE/*'",
+                "which may shorten a branch that the client has not reported; repeat the fetch with \
+                 --negotiation-tip='refs/remotes/REMOTE/*'",
             )?;
         }
         if self.version == ProtocolVersion::V2 || self.is_shallow_list_request() {
@@ -215,60 +216,14 @@ impl FetchRequest {
         Ok(pack_update)
     }
 
-    /// Returns whether a version 2 round of `--deepen` must get no acknowledgment, because later haves may show that the
-    /// boundary shortens a branch. Git sends all of its haves only until the first acknowledgment.
-    fn withholds_acknowledgments(
-        &self,
-        reader: &ObjectReader<'_>,
-        refs: &dyn RefSnapshot,
-        wants: &[TypedOid],
-        haves: &[TypedOid],
-    ) -> Result<bool> {
-        // Any other round is the last, or follows an acknowledgment. Git repeats the acknowledged haves, so a long last
-        // round would make the request for the pack look like one that omits some.
-        let have_count = self.haves.len();
-        let is_candidate =
-            have_count >= FINAL_HAVE_COUNT || have_count >= FIRST_HAVE_COUNT && have_count.is_power_of_two();
-        let is_deepening_round =
-            self.version == ProtocolVersion::V2 && !self.is_done && self.selects_shallow_by_refs();
-        if !is_candidate || !is_deepening_round || haves.is_empty() {
-            return Ok(false);
-        }
-        let (want_commits, have_commits) = (peel_to_commits(reader, wants)?, peel_to_commits(reader, haves)?);
-        let client_shallow = self.list_stored_shallow_commits(reader)?;
-        // This is probably a clone of the wanted branches only, whose negotiation ends early. If not, the check of the
-        // last round applies.
-        if have_count == FIRST_HAVE_COUNT
-            && client_shallow.len() < FIRST_HAVE_COUNT
-            && select_reachable(reader, &have_commits, &want_commits)?.len() == have_commits.len()
-        {
-            return Ok(false);
-        }
-        let ref_commits = list_ref_commits(reader, refs, &want_commits)?;
-        let extended_commits = select_reachable(reader, &client_shallow, &ref_commits)?;
-        let boundary = self
-            .deepen
-            .compute_update(reader, &want_commits, &client_shallow, &extended_commits, &[], None)?
-            .shallow;
-        let is_shortened = |tips: &[ObjectId]| {
-            find_shortening_commit(reader, &boundary, tips, &client_shallow).map(|commit| commit.is_some())
-        };
-        // The request for the pack must repeat the haves that move the boundary.
-        Ok(!is_shortened(&have_commits)? && is_shortened(&ref_commits)?)
-    }
-
-    fn list_stored_shallow_commits(&self, reader: &ObjectReader<'_>) -> Result<Vec<ObjectId>> {
-        let stored_objects = look_up_haves(reader, &self.shallow_oids)?.into_iter();
-        Ok(stored_objects.filter(|(_, kind)| *kind == ObjectKind::Commit).map(|(oid, _)| oid).collect())
-    }
-
-    /// Returns whether Git may end its negotiation with this round before it has sent all of its haves.
+    /// Returns whether Git ends its negotiation with this round because of commits that the repository lacks.
     fn may_omit_haves(&self, stored_count: usize) -> bool {
         match self.version {
             ProtocolVersion::V0 => {
                 !self.is_done && stored_count > 0 && self.haves.len() - stored_count >= FINAL_HAVE_COUNT
             }
-            ProtocolVersion::V2 => self.haves.len() >= FINAL_HAVE_COUNT,
+            // A negotiation that has run to its end repeats only stored haves in its last request.
+            ProtocolVersion::V2 => self.haves.len() >= FINAL_HAVE_COUNT && stored_count < FINAL_HAVE_COUNT,
         }
     }
 
@@ -340,10 +295,7 @@ impl FetchRequest {
         refs: &dyn RefSnapshot,
     ) -> Result<FetchResponse> {
         let wants = self.look_up_all_wants(reader, refs)?;
-        let mut haves = look_up_haves(reader, &self.haves)?;
-        if self.withholds_acknowledgments(reader, refs, &wants, &haves)? {
-            haves.clear();
-        }
+        let haves = look_up_haves(reader, &self.haves)?;
         // A relative depth needs all haves, so that it shortens no branch.
         let is_ready = self.reports_readiness()
             && !self.deepen.extends_boundary()
@@ -354,7 +306,9 @@ impl FetchRequest {
         let mut client_shallow = Vec::new();
         let mut update = ShallowUpdate::default();
         if has_pack || self.version == ProtocolVersion::V0 {
-            client_shallow = self.list_stored_shallow_commits(reader)?;
+            let stored_objects = look_up_haves(reader, &self.shallow_oids)?.into_iter();
+            client_shallow
+                .extend(stored_objects.filter(|(_, kind)| *kind == ObjectKind::Commit).map(|(oid, _)| oid));
             if self.deepen.is_requested() {
                 update = self.compute_shallow_update(reader, refs, &wants, &haves, &client_shallow)?;
             }
@@ -497,18 +451,6 @@ impl FetchRequest {
         }
         output.extend_from_slice(PACKFILE_PACKET);
     }
-}
-
-/// Returns `want_commits` and the commits of all refs.
-fn list_ref_commits(
-    reader: &ObjectReader<'_>,
-    refs: &dyn RefSnapshot,
-    want_commits: &[ObjectId],
-) -> Result<Vec<ObjectId>> {
-    let mut oids = want_commits.to_vec();
-    refs.visit_refs(ALL_REFS_PREFIX, &mut |_, target| oids.push(target.peeled.unwrap_or(target.oid)));
-    reader.charge_bytes(2 * BYTES_PER_OID * oids.len())?;
-    peel_to_commits(reader, &look_up_haves(reader, &oids)?)
 }
 
 fn is_up_to_date(wants: &[TypedOid], haves: &[TypedOid]) -> bool {

@@ -91,61 +91,24 @@ fn rejects_a_deepening_that_can_shorten_an_unchanged_branch() {
     }
 }
 
-/// Adds branches of one commit, which are newer than `main`.
-fn add_branches(repository: &GitDirectory, parent: &str, count: u64) {
-    let format_commit = |index| {
-        let time = FIRST_COMMIT_TIME + 1000 + index;
-        format!(
-            "commit refs/heads/b{index}\ncommitter T <t@example.com> {time} +0000\ndata 0\nfrom {parent}\n\n"
-        )
+#[test]
+fn deepens_a_clone_of_two_branches_without_resending_its_history() {
+    let ((origin, server), clone) = (start_origin(), GitDirectory::new());
+    add_commits(&origin, "main", "from main^0", 200, 600);
+    add_commits(&origin, "topic", "from main~1", 1000, 1);
+    // This ref reaches the new boundary, and the clone lacks it.
+    origin.run_git("branch release main~601");
+    origin.run_git(&format!("push -q --mirror {}", server.url));
+    clone.run_git(&format!("clone -q --depth=600 {} .", server.url));
+    clone.run_git("fetch -q origin topic:topic");
+    let count_packed_objects = || -> usize {
+        let output = clone.run_git("count-objects -v");
+        output.lines().find_map(|line| line.strip_prefix("in-pack: ")).unwrap().parse().unwrap()
     };
-    repository.pipe_git("fast-import --quiet", (0..count).map(format_commit).collect::<String>().as_bytes());
-}
-
-#[test]
-fn shortens_no_branch_behind_many_newer_commits() {
-    // With 20 commits of `topic`, the first round has only haves of a wanted branch, and gets acknowledgments.
-    for topic_count in [1, 20] {
-        let ((origin, server), clone) = (start_origin(), GitDirectory::new());
-        let push_refs = || origin.run_git(&format!("push -q --mirror {}", server.url));
-        add_commits(&origin, "topic", "from main~10", 9000, topic_count);
-        push_refs();
-        clone.run_git(&format!("clone -q --single-branch {} .", server.url));
-        clone.run_git("remote set-branches origin *");
-        clone.run_git(&format!("fetch -q --depth={topic_count} origin topic"));
-        add_branches(&origin, &origin.run_git("rev-parse main~29"), 600);
-        push_refs();
-        clone.run_git("fetch -q");
-        add_commits(&origin, "topic", "from topic^0", 9100, 1);
-        push_refs();
-        let context = format!("topic_count={topic_count}");
-        let count_commits = |name| clone.run_git(&format!("rev-list --count origin/{name}"));
-        let output = clone.try_git("-c protocol.version=2 fetch -q --deepen=3", &[]);
-        assert_eq!(count_commits("main"), "30", "{context}");
-        if topic_count == 20 {
-            assert!(String::from_utf8_lossy(&output.stderr).contains("without --deepen first"), "{context}");
-            assert_eq!(count_commits("topic"), "20", "{context}");
-            clone.run_git("fetch -q");
-            clone.run_git("-c protocol.version=2 fetch -q --deepen=3");
-        }
-        let expected = ["30".to_owned(), (topic_count + 21).to_string()];
-        assert_eq!(["main", "topic"].map(count_commits), expected, "{context}");
-        clone.run_git("fsck --connectivity-only");
-    }
-}
-
-#[test]
-fn deepens_a_clone_that_lacks_a_tag_on_its_new_boundary() {
-    for options in ["--depth=1 --no-single-branch", "--depth=20"] {
-        let ((origin, server), clone) = (start_origin(), GitDirectory::new());
-        add_branches(&origin, &origin.run_git("rev-parse old"), 400);
-        let depth = if options == "--depth=20" { 20 } else { 1 };
-        origin.run_git(&format!("tag v1 main~{depth}"));
-        origin.run_git(&format!("push -q --mirror {}", server.url));
-        clone.run_git(&format!("clone -q --no-tags {options} {} .", server.url));
-        clone.run_git("-c protocol.version=2 fetch -q --deepen=3");
-        assert_eq!(clone.run_git("rev-list --count main"), (depth + 3).to_string(), "options={options}");
-    }
+    let initial_count = count_packed_objects();
+    clone.run_git("-c protocol.version=2 -c fetch.unpackLimit=1 fetch -q --deepen=3 origin main");
+    assert_eq!(clone.run_git("rev-list --count main"), "603");
+    assert_eq!(count_packed_objects() - initial_count, 3);
 }
 
 #[test]
