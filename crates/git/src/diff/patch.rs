@@ -15,6 +15,8 @@ const MAX_HEADING_LENGTH: usize = 80;
 const MAX_COMPARED_FILE_SIZE: u64 = 1 << 20;
 /// The search for the common lines cannot be interrupted. Its worst case for this many lines takes under a second.
 const MAX_SEARCHED_LINE_COUNT: usize = 1 << 17;
+/// Up to this many added and removed lines, the search is short for any number of lines.
+const MAX_CHEAP_EDIT_COUNT: usize = 64;
 /// The search passes each line about once per edit, up to the cutoff of its heuristic.
 const MAX_PASS_COUNT: usize = 512;
 /// This many visits of a line take about as long as reading and comparing one byte.
@@ -69,7 +71,7 @@ impl<'a> PatchBuilder<'a> {
             }
         }
         let searched_count = count_searched_lines(&contents[0], &contents[1]);
-        if searched_count > MAX_SEARCHED_LINE_COUNT {
+        if searched_count > MAX_SEARCHED_LINE_COUNT && !has_few_edits(&contents[0], &contents[1]) {
             return Ok(Err(PatchOmission::TooLarge));
         }
         let estimate_memory = |content: &Bytes| {
@@ -95,6 +97,34 @@ fn count_searched_lines(old: &[u8], new: &[u8]) -> usize {
         [0, _] | [_, 0] => 0,
         [old_count, new_count] => old_count + new_count,
     }
+}
+
+/// Returns whether at most [`MAX_CHEAP_EDIT_COUNT`] added and removed lines turn `old` into `new`.
+///
+/// This is the greedy search of Myers, which reads the texts at most twice per edit.
+fn has_few_edits(old: &[u8], new: &[u8]) -> bool {
+    fn skip_line(text: &[u8]) -> &[u8] {
+        memchr::memchr(b'\n', text).map_or(&[], |index| &text[index + 1..])
+    }
+    fn skip_common_lines([old, new]: [&[u8]; 2]) -> [&[u8]; 2] {
+        let length = old.iter().zip(new).take_while(|(old_byte, new_byte)| old_byte == new_byte).count();
+        let offset = memchr::memrchr(b'\n', &old[..length]).map_or(0, |index| index + 1);
+        [&old[offset..], &new[offset..]]
+    }
+    // For each number of removals among the edits so far, the shortest remainders of both texts.
+    let mut remainders = vec![skip_common_lines([old, new])];
+    for _ in 0..=MAX_CHEAP_EDIT_COUNT {
+        if remainders.iter().any(|[old, new]| old == new) {
+            return true;
+        }
+        let apply_edit = |removal_count: usize| {
+            let addition = remainders.get(removal_count).map(|&[old, new]| [old, skip_line(new)]);
+            let removal = remainders[..removal_count].last().map(|&[old, new]| [skip_line(old), new]);
+            addition.into_iter().chain(removal).min_by_key(|[old, new]| old.len() + new.len())
+        };
+        remainders = (0..=remainders.len()).filter_map(apply_edit).map(skip_common_lines).collect();
+    }
+    false
 }
 
 fn format_hunks(input: &InternedInput<&[u8]>, diff: &Diff) -> Vec<u8> {

@@ -32,6 +32,24 @@ fn omits_a_patch_only_if_it_must_search_many_lines() {
 }
 
 #[test]
+fn builds_the_patch_of_a_few_distant_edits_in_many_lines() {
+    let format_lines = |changed_count: usize| -> String {
+        let is_changed =
+            |index: usize| (69_999 - index).is_multiple_of(2000) && (69_999 - index) / 2000 < changed_count;
+        (0..70_000).map(|index| format!("{index}{}\n", if is_changed(index) { "x" } else { "" })).collect()
+    };
+    // The first and the last line are edits, and each changed line counts as two.
+    for (changed_count, expected) in [(0, Ok(2)), (31, Ok(64)), (32, Err(PatchOmission::TooLarge))] {
+        let (patch, _) =
+            build_patch([&format_lines(0), &format!("first\n{}last", format_lines(changed_count))]);
+        let count_edits = |patch: Vec<u8>| {
+            patch.split(|byte| *byte == b'\n').filter(|line| matches!(line, [b'+' | b'-', ..])).count()
+        };
+        assert_eq!(patch.map(count_edits), expected, "changed_count={changed_count}");
+    }
+}
+
+#[test]
 fn charges_the_search_of_a_patch_to_its_page() {
     let (old, new) = ("\n".repeat(10_000), "\n\nx\n".repeat(2500));
     let (patch, cost) = build_patch([&old, &new]);

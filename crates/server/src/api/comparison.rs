@@ -59,7 +59,7 @@ struct ChangedFile {
     /// Like `encoded_path`, for `patch`.
     #[serde(skip_serializing_if = "Option::is_none")]
     encoded_patch: Option<String>,
-    /// Why a requested patch is absent: `binary`, `submodule`, or `too_large` for a version above 1 MiB or changes that span over 131,072 lines.
+    /// Why a requested patch is absent: `binary`, `submodule`, or `too_large` for a version above 1 MiB or over 64 edits that span over 131,072 lines.
     #[serde(skip_serializing_if = "Option::is_none")]
     patch_omitted: Option<&'static str>,
 }
