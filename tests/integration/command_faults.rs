@@ -31,3 +31,12 @@ fn syncs_the_directory_of_a_cursor_file() {
     expect_success(&mut strace);
     assert_contains(&std::fs::read_to_string(path.join("trace")).unwrap(), "fsync(");
 }
+
+#[test]
+fn rejects_a_cursor_file_in_a_missing_directory() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    let (remote, path) = (cluster.create_remote(), directory.path().join("unmounted"));
+    let mut events = cluster.create_admin_command(&format!("events {}", remote.name));
+    assert_contains(&expect_failure(events.arg("--cursor-file").arg(path.join("cursor"))), "unmounted");
+    assert!(!path.exists());
+}

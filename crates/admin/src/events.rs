@@ -51,7 +51,12 @@ struct Page {
 
 fn read_cursor_file(path: &Path) -> Result<Option<String>> {
     match std::fs::read_to_string(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            // The file may be on an unmounted volume, and a start at the present position would skip events.
+            let has_directory = std::path::absolute(path)?.parent().is_some_and(Path::is_dir);
+            ensure!(has_directory, "the directory of {} does not exist", path.display());
+            Ok(None)
+        }
         result => Ok(Some(result.with_context(|| format!("cannot read {}", path.display()))?.trim().into())),
     }
 }
