@@ -5,6 +5,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 
+use serde_json::json;
+
 use crate::export_generations::{find_newest_generation, restore_with_stock_git};
 use crate::harness::*;
 
@@ -365,6 +367,26 @@ fn repeated_import_undoes_a_deletion_only_with_overwrite() {
     assert_eq!(remote.read_ref(WEST_1, "refs/heads/topic"), None);
     expect_success(import.arg("--overwrite"));
     assert!(remote.read_ref(WEST_1, "refs/heads/topic").is_some());
+}
+
+#[test]
+fn import_into_an_unfinished_or_empty_repository_undoes_no_erasure() {
+    let (cluster, local) =
+        (TestCluster::start_private(&["--set=group_count=1"]), GitRepository::create_empty());
+    local.commit_file("file", "1");
+    local.run_git(&["branch", "topic"]);
+    for (name, state) in [("erased/unfinished", json!("importing")), ("erased/empty", json!(null))] {
+        let remote = cluster.open_remote(name);
+        remote.call_api(EAST_1, "PUT", "", &json!({"transfer_state": state})).expect_status(201);
+        for refspec in ["topic", ":refs/heads/topic"] {
+            local.run_git(&["push", &remote.get_url(EAST_1), refspec]);
+        }
+        cluster.run_admin(&format!("repo gc {name} --retention 0s"));
+        let mut import = create_import(&cluster, name, local.get_path());
+        assert_contains(&expect_failure(&mut import), "an erasure has purged the ref history");
+        assert_eq!(remote.read_ref(WEST_1, "refs/heads/topic"), None);
+        expect_success(import.arg("--overwrite"));
+    }
 }
 
 #[test]

@@ -46,6 +46,10 @@ pub(super) fn merge_refs(
     Ok(merged_refs)
 }
 
+pub(super) fn has_erasure(description: &RepositoryDescription) -> bool {
+    description.erasure_version.as_deref().is_some_and(|version| version != INITIAL_ERASURE_VERSION)
+}
+
 /// Fails if the update of `remote_refs` to `source_refs` would undo a deletion or a forced update.
 pub(super) fn check_no_reverted_push(
     import: &Import,
@@ -58,7 +62,7 @@ pub(super) fn check_no_reverted_push(
         source_refs.iter().filter(|(name, oid)| remote_refs.get(*name) != Some(oid)).collect();
     let Some((first_name, _)) = updates.first() else { return Ok(()) };
     ensure!(
-        description.erasure_version.as_deref().is_none_or(|version| version == INITIAL_ERASURE_VERSION),
+        !has_erasure(description),
         "an erasure has purged the ref history, so the update of {first_name} may restore erased commits: use `git push`"
     );
     // Creations need no objects, whose extraction from an export is slow.

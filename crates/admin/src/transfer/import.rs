@@ -10,7 +10,7 @@ use refquorum_types::RepositoryName;
 use serde_json::json;
 
 use super::checkpoint::Checkpoint;
-use super::fast_forward::{check_no_reverted_push, merge_refs};
+use super::fast_forward::{check_no_reverted_push, has_erasure, merge_refs};
 use super::fsck::describe_fsck_findings;
 use super::git::{GitCommand, Head, RefListing, UNKNOWN_BRANCH, list_source, list_source_refs};
 use super::loose_refs::LooseRefs;
@@ -210,7 +210,7 @@ impl Import<'_> {
                 check_no_reverted_push(self, &description, source, &remote_refs, refs)?;
             } else if !is_created
                 && !self.destination.overwrite
-                && may_have_deleted_refs(&description, &remote_refs)
+                && (has_erasure(&description) || may_have_deleted_refs(&description, &remote_refs))
             {
                 check_no_reverted_push(self, &description, source, &remote_refs, refs)
                     .context("the repository exists, and lacks a ref of the source: pass --overwrite to create it anyway")?;
