@@ -130,7 +130,7 @@ fn stores_the_ref_for_a_token_that_may_write_it_unless_the_push_has_a_method() {
         assert!(is_success && output.contains("stored, not landed"), "{output}");
         // The advertisement hides the ref, so Git sends its creation again, whose old value does not match.
         let arguments = ["push", "--atomic", &url, "+HEAD:refs/land/main", "HEAD:refs/heads/other"];
-        assert!(!local.create_command(&arguments).output().unwrap().status.success());
+        assert_contains(&expect_failure(&mut local.create_command(&arguments)), "stale ref");
         assert_eq!(remote.read_ref(EAST_1, "refs/heads/other"), None);
         remote.assert_refs(&[(MAIN, &tip), ("refs/land/main", &oid)]);
         land_commit(
