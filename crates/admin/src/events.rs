@@ -53,8 +53,8 @@ fn read_cursor_file(path: &Path) -> Result<Option<String>> {
     match std::fs::read_to_string(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             // The file may be on an unmounted volume, and a start at the present position would skip events.
-            let has_directory = std::path::absolute(path)?.parent().is_some_and(Path::is_dir);
-            ensure!(has_directory, "the directory of {} does not exist", path.display());
+            std::fs::metadata(std::path::absolute(path)?.parent().unwrap_or(path))
+                .with_context(|| format!("cannot access the directory of {}", path.display()))?;
             Ok(None)
         }
         result => Ok(Some(result.with_context(|| format!("cannot read {}", path.display()))?.trim().into())),
