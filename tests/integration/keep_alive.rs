@@ -38,7 +38,7 @@ fn serves_an_unloaded_repository_after_reads() {
         let mut send_request = |request: &str| {
             socket.write_all(request.as_bytes()).unwrap();
             let (mut response, mut byte) = (String::new(), [0]);
-            while !response.ends_with('}') {
+            while !response.ends_with('}') || response.matches('{').count() > response.matches('}').count() {
                 socket.read_exact(&mut byte).unwrap();
                 response.push(byte[0].into());
             }
