@@ -241,15 +241,15 @@ impl ReplicaHost {
     ) -> Result<bool> {
         let actor = self.context.build_actor(&credential);
         let request = AuthorizedSwap { swap, token: credential.get_revocation_key(), second_swap, actor };
+        let mut is_rejected = false;
         for node in self.list_coordinators_by_space(request.swap.repository.group) {
             self.context.check_credential(credential)?;
             match self.call_node(node, request.clone()).await {
                 Ok(SwapOutcome::Swapped) => return Ok(true),
                 Ok(SwapOutcome::Stale) => return Ok(false),
                 Ok(SwapOutcome::NotVoter | SwapOutcome::Lagging) => {}
-                Ok(SwapOutcome::Revoked) => {
-                    return self.context.check_credential(credential).and(Err(Error::RevokedToken));
-                }
+                // A coordinator that has not reloaded its keys rejects a token that the next one may accept.
+                Ok(SwapOutcome::Revoked) => is_rejected = true,
                 Ok(SwapOutcome::Refused) => {
                     return Err(self.context.build_no_quorum_error(Error::describe_refused_update()));
                 }
@@ -260,6 +260,9 @@ impl ReplicaHost {
                 }
                 Err(_) => {}
             }
+        }
+        if is_rejected {
+            return self.context.check_credential(credential).and(Err(Error::RevokedToken));
         }
         Err(self.context.build_no_quorum_error(NO_REPLICA_MESSAGE))
     }

@@ -215,6 +215,25 @@ mod tests {
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn skips_the_coordinators_that_lack_the_key() {
+        let nodes = TestNode::start_cluster().await;
+        let (replicas, repository) = (&nodes[0].cluster.repositories.replicas, RepositoryId::SYSTEM);
+        let (name, new) = (RefName::from_trusted("test"), Some("value".into()));
+        let swap = SwapRegister { repository, name, expected: None, new, removes_descendants: false };
+        let credential = TestNode::issue_credential(&nodes);
+        let last_id = replicas.context.list_coordinators(swap.repository.group).last().unwrap();
+        for node in nodes[1..].iter().filter(|node| node.cluster.context.node_id != last_id) {
+            TestNode::issue_credential(std::slice::from_ref(node));
+        }
+        // The called node passes the swap to the other coordinators.
+        replicas.revocations.announced_version.store(u64::MAX, Release);
+        *replicas.revocations.last_announcement.lock() =
+            Some((nodes[1].cluster.context.node_id, Timestamp::MAX));
+        replicas.revocations.get_confirmation(swap.repository.group).valid_until.store(0, Release);
+        assert!(replicas.swap_register(credential, swap).await.unwrap());
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn moves_on_from_a_coordinator_that_cannot_adopt_a_revocation() {
         let nodes = TestNode::start_cluster().await;
         let (replicas, repository) = (&nodes[0].cluster.repositories.replicas, RepositoryId::SYSTEM);
