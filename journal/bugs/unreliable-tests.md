@@ -79,6 +79,9 @@ It then passed 24 of 24 runs. A variant that only killed and restarted one node,
 The manual describes both answers, and the test excused only a third of this kind, the unfinished erasure. It now excuses all three, and only during an outage; 803 further restarts, also beside 0.6.0, then passed.
 Turning the first into a rejection would bring B45 back. That the CI failure was one of the two is likely, but unproven; CI now repeats failed assertions at its end.
 
+A later failure, in one of eight runs of a dev build, had another symptom: a contended push through the far node exceeded the `request_timeout` of 1.5 s, directly after the restart.
+The load average rose to 190 on 32 cores during that run. The cause is unproven: 14 runs from before the fixes of B492 to B510 passed, but at lower loads.
+
 ## `leaves_no_process_and_reopens_with_its_data_ports_and_token`
 
 - **Symptom:** Once, beside many other clusters, the reopening failed with "Address already in use".
