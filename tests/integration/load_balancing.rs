@@ -412,22 +412,21 @@ fn nginx_sends_both_requests_of_a_push_to_one_node() {
     check_push_affinity(NGINX_TEMPLATE, create_nginx_command);
 }
 
-/// The read may have crashed its node.
 #[test]
 #[ignore = "needs haproxy; .ci/run runs it"]
-fn haproxy_does_not_repeat_a_read_whose_connection_breaks() {
+fn haproxy_repeats_a_read_whose_connection_breaks() {
     let cluster = TestCluster::start_private(&[]);
     let (remote, closed_count) = (cluster.create_remote(), Arc::new(AtomicUsize::new(0)));
     let counter = closed_count.clone();
-    let should_close =
-        Arc::new(move |sent_size| sent_size > 20_000 && counter.fetch_add(1, SeqCst) < usize::MAX);
+    let should_close = Arc::new(move |sent_size| sent_size > 20_000 && counter.fetch_add(1, SeqCst) == 0);
     let map_address = |address| start_relay(address, should_close.clone());
     let balancer = start_balancer(&cluster, &remote, HAPROXY_TEMPLATE, create_haproxy_command, map_address);
     let url = format!("https://{}/api/v1/repos/{}", balancer.address, remote.name);
     let request = create_agent(Some(&balancer.key_file)).unwrap().get(&url);
     let request = request.header("Authorization", format!("Bearer {}", remote.token));
     let response = request.header("Padding", "a".repeat(20_000)).call().unwrap();
-    assert_eq!((response.status().as_u16(), closed_count.load(SeqCst)), (502, 1));
+    assert_eq!(response.status(), 200);
+    assert!(closed_count.load(SeqCst) > 1, "no connection has broken");
 }
 
 /// A closed connection in place of the 502 would make libcurl send the write again.

@@ -106,7 +106,7 @@ pub(crate) async fn handle_request(
         connection.finish_request();
         response.headers_mut().insert(REQUEST_ID_HEADER, request_id.to_header_value());
         server.metrics.record_request(class, response.status(), started_at.elapsed());
-        failover.prevent_balancer_retry(&head, &mut response);
+        failover.prevent_balancer_retry(server, &head, &mut response);
         return server.metrics.measure_body(class, response);
     }
     failover.report_to_peer(known_route, &mut response);

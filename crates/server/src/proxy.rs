@@ -73,10 +73,12 @@ impl Failover {
     }
 
     /// The next node of a load balancer would not know the lost nodes. The balancer restores the status.
-    pub fn prevent_balancer_retry(&self, head: &Parts, response: &mut Response) {
+    /// An isolated node loses every replica, although none has failed, so its refusal may be retried.
+    pub fn prevent_balancer_retry(&self, server: &Server, head: &Parts, response: &mut Response) {
         if response.status() == StatusCode::SERVICE_UNAVAILABLE
             && head.headers.contains_key(BALANCER_RETRY_HEADER)
             && !self.lost_nodes.is_empty()
+            && server.cluster.context.is_serving()
         {
             *response.status_mut() = StatusCode::BAD_GATEWAY;
         }
