@@ -65,6 +65,33 @@ fn removed_node_is_refused_until_its_activation() {
 }
 
 #[test]
+fn recovery_by_an_outdated_map_fails_beside_a_node_that_was_added_again() {
+    const ADDED_NODE: &str = "east-3";
+    let cluster = TestCluster::start_private(&[SMALL_CLUSTER, &["--sites=east=3,west=2,far=1"]].concat());
+    let is_listed =
+        |node_name| cluster.call_api(node_name, "GET", "cluster", &Value::Null).text.contains(ADDED_NODE);
+    cluster.run_admin("cluster drain east-3");
+    cluster.run_admin("cluster remove east-3");
+    wait_until("the node has adopted the removal", || !is_listed(FAR_1));
+    cluster.kill_nodes(&[FAR_1]);
+    cluster.erase_nodes(&[ADDED_NODE]);
+    cluster.run_admin("cluster activate east-3 --no-wait");
+    cluster.start_node(ADDED_NODE).unwrap();
+    wait_until("the node has joined", || is_listed(WEST_1));
+    cluster.wait_until_ready(ADDED_NODE, TIMEOUT).unwrap();
+    cluster.kill_nodes(&[EAST_1, EAST_2, WEST_1, WEST_2]);
+    cluster.start_node(FAR_1).unwrap();
+    wait_until("the node listens", || {
+        std::net::TcpStream::connect(cluster.get_node(FAR_1).url.trim_start_matches("http://")).is_ok()
+    });
+    let plan_recovery = |lost_nodes: &[&str]| {
+        cluster.call_api(FAR_1, "POST", "cluster/recover", &json!({"lost_nodes": lost_nodes})).text
+    };
+    wait_until("the recovery names the offer", || plan_recovery(&[]).contains("offers another map"));
+    assert!(!plan_recovery(&[ADDED_NODE]).contains("offers another map"));
+}
+
+#[test]
 fn isolated_node_shows_no_routing_table_to_a_revoked_token() {
     let cluster = TestCluster::start_private(SMALL_CLUSTER);
     let token = cluster.sign_admin_token();

@@ -3,7 +3,7 @@
 Trigger: east-3 is removed. While far-1 is down, east-3 is activated, replaces east-2 and stores a commit. All nodes then
 stop, and the other three lose their disks. They and far-1 start before east-3, and then `cluster recover` runs.
 Expected: far-1 adopts the map of east-3, and the commit survives.
-Actual: the map of far-1 lists east-3 as removed, so all nodes refuse it, and the recovery loses the commit.
+Actual: the map of far-1 lists east-3 as removed, so all nodes refuse it, and the recovery is rejected.
 With --control, far-1 runs until the activation.
 """
 
@@ -41,7 +41,8 @@ def check_recovery(cluster: Cluster) -> Verdict:
     has_adopted_map = wait_until(is_listed, 20)
     arguments = ["cluster", "recover", "--accept-data-loss", "--token-key-file", cluster.get_token_key_file()]
     arguments += ["--lost", REPLACED_NODE]
-    assert wait_until(lambda: run_admin(cluster, *arguments, node=STALE_NODE).returncode == 0, 30), "no recovery has started"
+    if not wait_until(lambda: run_admin(cluster, *arguments, node=STALE_NODE).returncode == 0, 30):
+        return False, f"has_adopted_map={has_adopted_map}, error={run_admin(cluster, *arguments, node=STALE_NODE).stderr!r}"
     assert wait_until(lambda: cluster.read_main(STALE_NODE, REPOSITORY)[0] in (200, 404), 30), "the recovery has not ended"
     status, actual_oid = cluster.read_main(STALE_NODE, REPOSITORY)
     return actual_oid == oid, f"has_adopted_map={has_adopted_map}, status={status}, oid={actual_oid}, expected {oid}"

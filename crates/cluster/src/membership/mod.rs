@@ -18,6 +18,7 @@ mod tests;
 mod tickets;
 mod upgrade;
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use crate::NodeContext;
@@ -26,8 +27,11 @@ use crate::replica_host::ReplicaHost;
 use crate::rpc::{Router, Service};
 pub use administration::{ClusterStatus, DedicatedGroup, NodeCommand, NodeReport, NodeStatus};
 pub use founding::{Initialization, initialize_node, request_founding};
+use parking_lot::Mutex;
+use refquorum_types::NodeId;
 use registration::RegistrationQueue;
 pub use stop_check::StopCheck;
+use tokio::time::Instant;
 
 /// Changes the membership state: follows and edits the cluster map, and copies and removes seats.
 pub struct MembershipDriver {
@@ -41,6 +45,8 @@ pub struct MembershipDriver {
     revocations: revocation::RevocationTasks,
     /// After a power loss, all peers ask for the digests of many groups at once.
     pub(crate) digest_scan_permits: tokio::sync::Semaphore,
+    /// When each removed node has last offered its map.
+    pub(crate) refused_offers: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 impl Service for MembershipDriver {
@@ -65,6 +71,7 @@ impl MembershipDriver {
     pub(crate) fn new(replicas: Arc<ReplicaHost>) -> Self {
         Self {
             context: replicas.context.clone(),
+            refused_offers: Default::default(),
             digest_scan_permits: tokio::sync::Semaphore::new(replicas.context.config.worker_threads),
             transfer: replicas.transfer.clone(),
             replicas,

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Cluster;
 use crate::cluster_view::health::HealthReport;
 use crate::cluster_view::relays::Connectivity;
-use crate::cluster_view::version_gate::{FETCH_STATE_PATH, build_fenced_response};
+use crate::cluster_view::version_gate::{FETCH_STATE_PATH, OFFER_STATE_PATH, build_fenced_response};
 use crate::encoding::{decode_value, encode_value};
 use crate::event_log::clock::Stamp;
 use crate::proxy::HOP_COUNT_HEADER;
@@ -126,6 +126,9 @@ impl PeerHandler for PeerEndpoint {
         if cluster.membership.is_removed_node(caller)
             && (is_proxied || request.uri().path() != FETCH_STATE_PATH)
         {
+            if request.uri().path() == OFFER_STATE_PATH {
+                cluster.membership.refused_offers.lock().insert(caller, tokio::time::Instant::now());
+            }
             let reason = "the calling node was removed, and joins only after `refquorum cluster activate`";
             return Box::pin(async { build_fenced_response(reason.into()) });
         }
