@@ -38,7 +38,7 @@ fn inject_fault(remote: &Remote, node_names: &[&str], fault: ProcessFault) -> Ve
     nodes
 }
 
-pub fn wait_for_ready_count(cluster: &TestCluster, observer_name: &str, expected_count: usize) {
+fn wait_for_ready_count(cluster: &TestCluster, observer_name: &str, expected_count: usize) {
     wait_until("the observer has the expected number of ready nodes", || {
         let response = cluster.call_api(observer_name, "GET", "cluster", &Value::Null);
         let status: Value = serde_json::from_str(&response.text).unwrap();

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use refquorum_dev::Partition;
 use serde_json::{Value, json};
 
-use crate::failover::wait_for_ready_count;
 use crate::harness::*;
 
 /// Longer than `TIMEOUT`, so a poll that is not ended fails its request.
@@ -105,25 +104,6 @@ fn long_poll_keeps_its_deadline_after_a_failover() {
     assert_eq!(response.expect_json(200)["oid"], oid);
     let elapsed = start_time.elapsed();
     assert!((WAIT_TIME..WAIT_TIME * 7 / 4).contains(&elapsed), "elapsed={elapsed:?}");
-}
-
-#[test]
-fn long_poll_continues_after_successive_restarts_of_its_replicas() {
-    let cluster = start_cluster();
-    let remote = cluster.create_remote();
-    let (oid, proxy, replicas) = push_main(&remote);
-    let mut expected_oid = String::new();
-    let response = poll_main(&remote, proxy, &oid, LONG_WAIT_SECONDS, || {
-        // The poll loses both replicas, whichever it has started on.
-        for replica in replicas.iter().cycle().take(3) {
-            cluster.kill_nodes(&[replica]);
-            wait_for_ready_count(&cluster, proxy, 5);
-            cluster.restart_nodes(&[replica]);
-            wait_for_ready_count(&cluster, proxy, 6);
-        }
-        expected_oid = remote.create_commit(WEST_1, &build_file_commit(MAIN, Some(&oid), "2"));
-    });
-    assert_eq!(response.expect_json(200)["oid"], expected_oid);
 }
 
 #[test]

@@ -3,15 +3,20 @@
 //! A node that fails during a request may have been crashed by it, and nothing tells that from any other failure. A
 //! request survives one such loss. After a second, it continues only on a node whose groups can lose that node too.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use http::{HeaderMap, HeaderName, HeaderValue};
 use parking_lot::Mutex;
 use refquorum_types::{NodeId, QUORUM_SIZE};
+use tokio::time::Instant;
 
 use crate::{Error, NodeContext, Result};
 
 /// Lists the lost nodes in a proxied request and in its response.
 const LOST_NODES_HEADER: HeaderName = HeaderName::from_static("refquorum-lost-nodes");
+/// Losses within this time may have one cause, even if their nodes answer again.
+const RELATED_LOSS_INTERVAL: Duration = Duration::from_secs(5);
 /// Bounds the wait for a silent node that the failure detector has not noticed.
 const MAX_PROBE_COUNT: usize = 4;
 
@@ -22,6 +27,8 @@ pub struct LostNodes(Mutex<State>);
 #[derive(Clone, Default)]
 struct State {
     nodes: Vec<NodeId>,
+    /// When the last of `nodes` was added.
+    last_loss_at: Option<Instant>,
     /// The number of leading `nodes` that no longer count once they answer a probe.
     removable_count: usize,
 }
@@ -29,8 +36,19 @@ struct State {
 impl State {
     fn add_node(&mut self, node: NodeId) {
         if !self.nodes.contains(&node) {
-            self.removable_count = self.nodes.len().max(1);
+            let is_related = self.last_loss_at.is_some_and(|time| time.elapsed() < RELATED_LOSS_INTERVAL);
+            self.removable_count = match self.nodes.len() {
+                0 => 1,
+                count => {
+                    if is_related {
+                        0
+                    } else {
+                        count
+                    }
+                }
+            };
             self.nodes.push(node);
+            self.last_loss_at = Some(Instant::now());
         }
     }
 
