@@ -20,7 +20,7 @@ const MAX_OVERLOADED_QUEUE_LENGTH: usize = 64;
 const OVERLOAD_TIME: Duration = Duration::from_secs(1);
 /// The requests are congested once this many are in progress beyond those that `CONGESTED_LATENCY` explains.
 const MIN_CONGESTED_COUNT: usize = MIN_LIMIT / 2;
-const CONGESTED_LATENCY: Duration = Duration::from_millis(100);
+pub(crate) const CONGESTED_LATENCY: Duration = Duration::from_millis(100);
 
 pub struct RequestLimit {
     /// The plural that names the requests in a refusal.
@@ -103,7 +103,13 @@ impl RequestLimit {
     }
 
     pub(crate) fn try_acquire_permit(&self) -> Option<RequestPermit<'_>> {
-        self.update_limit(&mut self.state.lock(), 0.0);
+        let mut state = self.state.lock();
+        self.update_limit(&mut state, 0.0);
+        // Mostly unused permits end an overload. Otherwise the refusals of each burst would cause those of the next.
+        if 4 * self.permits.available_permits() > 3 * state.permit_count {
+            state.refused_at = None;
+        }
+        drop(state);
         self.permits.try_acquire().ok().map(|permit| self.wrap_permit(permit))
     }
 
@@ -207,6 +213,22 @@ mod tests {
             let counts = run_clients(&limit, client_count, Duration::from_millis(2)).await;
             assert!(counts.success_count >= 4500 && counts.timeout_count == 0, "counts={counts:?}");
             assert_eq!(counts.refusal_count > 0, is_overloaded, "counts={counts:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn queues_frequent_bursts_again_after_an_overload() {
+        let limit = RequestLimit::new("requests", TARGET_LATENCY, Duration::from_secs(2));
+        for (latency, expects_refusals) in [(10, false), (2500, true), (10, false), (10, false)] {
+            let run_request = async |_| {
+                let Ok(permit) = limit.acquire_permit().await else { return true };
+                sleep(Duration::from_millis(latency)).await;
+                permit.record_success();
+                false
+            };
+            let has_refusals = join_all((0..1000).map(run_request)).await.contains(&true);
+            assert_eq!(has_refusals, expects_refusals, "latency={latency}");
+            sleep(OVERLOAD_TIME / 4).await;
         }
     }
 
