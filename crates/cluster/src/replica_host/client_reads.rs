@@ -10,10 +10,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use refquorum_replication::{ReadError, Registers};
+use tokio::time::Instant;
 
 use super::{ReplicaHandle, ReplicaHost};
 use crate::Result;
-use crate::admission::request_limit::{CounterGuard, RequestLimit, RequestPermit};
+use crate::admission::request_limit::{CONGESTED_LATENCY, CounterGuard, RequestLimit, RequestPermit};
 
 /// Half of the timeout of a read while a majority is unresponsive, as overloaded peers are at times.
 const TARGET_LATENCY: Duration = Duration::from_millis(250);
@@ -51,7 +52,15 @@ impl ReplicaHost {
     ) -> Result<Result<Registers, ReadError>> {
         let Some(permit) = self.admit_client_read(handle).await? else { return Ok(read.await) };
         let _guard = CounterGuard::increment_counter(&handle.read_permit_count);
+        let started_at = Instant::now();
         let result = read.await;
+        // The count alone would also report a burst of fast reads after idleness.
+        if started_at.elapsed() > CONGESTED_LATENCY
+            && self.client_reads.limit.is_congested()
+            && self.context.reaches_majority(handle.id.group)
+        {
+            self.record_read_congestion();
+        }
         if matches!(result, Ok(_) | Err(ReadError::Lagging)) {
             permit.record_success();
         }
@@ -69,9 +78,9 @@ impl ReplicaHost {
         // Only the reads of a congested node pay for the check of the majority.
         if permit.is_none() || limit.is_congested() {
             if self.context.reaches_majority(handle.id.group) {
-                self.record_read_congestion();
                 if permit.is_none() {
-                    permit = Some(Box::pin(limit.acquire_permit()).await?);
+                    let result = Box::pin(limit.acquire_permit()).await;
+                    permit = Some(result.inspect_err(|_| self.record_read_congestion())?);
                 }
             } else {
                 drop(permit);
