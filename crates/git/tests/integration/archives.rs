@@ -137,7 +137,8 @@ fn agrees_with_git_on_random_attributes_and_contents() {
         }
         for path in ["a", "a.c", "b", "d/a", "d/a.c", "d/d/a", "e/a"] {
             let fragment_count = random.random_range(0..8);
-            let content: String = (0..fragment_count).map(|_| *fragments.choose(&mut random).unwrap()).collect();
+            let content: String =
+                (0..fragment_count).map(|_| *fragments.choose(&mut random).unwrap()).collect();
             // Git 2.47 reads beyond its buffer for an id without any byte after the colon, and can crash.
             files.push((path, content.replace("Id:$", "Id: $")));
         }
