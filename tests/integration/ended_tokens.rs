@@ -87,8 +87,8 @@ fn recovery_by_an_outdated_map_fails_beside_a_node_that_was_added_again() {
     let plan_recovery = |lost_nodes: &[&str]| {
         cluster.call_api(FAR_1, "POST", "cluster/recover", &json!({"lost_nodes": lost_nodes})).text
     };
-    wait_until("the recovery names the offer", || plan_recovery(&[]).contains("offers another map"));
-    assert!(!plan_recovery(&[ADDED_NODE]).contains("offers another map"));
+    wait_until("the recovery names the offer", || plan_recovery(&[]).contains("offers a later map"));
+    assert!(!plan_recovery(&[ADDED_NODE]).contains("offers a later map"));
 }
 
 #[test]

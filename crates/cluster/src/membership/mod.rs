@@ -31,7 +31,6 @@ use parking_lot::Mutex;
 use refquorum_types::NodeId;
 use registration::RegistrationQueue;
 pub use stop_check::StopCheck;
-use tokio::time::Instant;
 
 /// Changes the membership state: follows and edits the cluster map, and copies and removes seats.
 pub struct MembershipDriver {
@@ -45,8 +44,8 @@ pub struct MembershipDriver {
     revocations: revocation::RevocationTasks,
     /// After a power loss, all peers ask for the digests of many groups at once.
     pub(crate) digest_scan_permits: tokio::sync::Semaphore,
-    /// When each removed node has last offered its map.
-    pub(crate) refused_offers: Mutex<BTreeMap<NodeId, Instant>>,
+    /// The version of the last map that each removed node has offered, and that lists it.
+    pub(crate) refused_offers: Mutex<BTreeMap<NodeId, u64>>,
 }
 
 impl Service for MembershipDriver {

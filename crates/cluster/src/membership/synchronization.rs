@@ -66,6 +66,12 @@ impl Rpc for OfferState {
     type Response = bool;
 
     async fn execute(self, driver: &Arc<MembershipDriver>, caller: NodeId) -> RpcResult<bool> {
+        if driver.is_removed_node(caller) {
+            if let Some(map) = self.0.map.filter(|map| map.get_node(caller).is_some()) {
+                driver.refused_offers.lock().insert(caller, map.version);
+            }
+            return Err("the calling node was removed".into());
+        }
         let membership = &driver.context.membership;
         let is_foreign = membership.view.load().state.is_foreign_update(&self.0);
         match is_foreign {

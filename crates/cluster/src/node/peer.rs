@@ -122,13 +122,10 @@ impl PeerHandler for PeerEndpoint {
             return Box::pin(async { build_response(Err("the caller belongs to another cluster".into())) });
         }
         let is_proxied = request.headers().contains_key(HOP_COUNT_HEADER);
-        // The map tells the caller of its removal.
+        // The map tells the caller of its removal. Its offer is only recorded.
         if cluster.membership.is_removed_node(caller)
-            && (is_proxied || request.uri().path() != FETCH_STATE_PATH)
+            && (is_proxied || ![FETCH_STATE_PATH, OFFER_STATE_PATH].contains(&request.uri().path()))
         {
-            if request.uri().path() == OFFER_STATE_PATH {
-                cluster.membership.refused_offers.lock().insert(caller, tokio::time::Instant::now());
-            }
             let reason = "the calling node was removed, and joins only after `refquorum cluster activate`";
             return Box::pin(async { build_fenced_response(reason.into()) });
         }

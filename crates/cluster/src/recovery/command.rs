@@ -15,9 +15,6 @@ use crate::membership::administration::find_node;
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::{Credential, Error, RelatedRefsAction, Result};
 
-/// A running node repeats its offer several times within this.
-const REFUSED_OFFER_LIFETIME: Duration = Duration::from_secs(30);
-
 #[derive(Debug, Serialize)]
 pub struct RecoveryReport {
     /// The version of the map that contains the recovery, or `None` if nothing was changed.
@@ -89,14 +86,14 @@ impl MembershipDriver {
         Inventory::new(state, self.build_registration(state))
     }
 
-    /// Fails if a removed node that is not in `lost_node_names` has recently offered its map. It may have been added
+    /// Fails if a removed node that is not in `lost_node_names` has offered a later map than `map`. It may have been added
     /// again, and then has updates that no source has. Nothing proves its map, so this node cannot adopt it.
     fn check_removed_nodes(&self, map: &ClusterMap, lost_node_names: &[String]) -> Result<()> {
-        for (node, offered_at) in &*self.refused_offers.lock() {
+        for (node, version) in &*self.refused_offers.lock() {
             let is_lost = lost_node_names.iter().any(|name| NodeId::from_name(name) == *node);
-            if offered_at.elapsed() < REFUSED_OFFER_LIFETIME && map.removed_nodes.contains(node) && !is_lost {
+            if *version > map.version && map.removed_nodes.contains(node) && !is_lost {
                 return Err(Error::InvalidRequest(format!(
-                    "the removed node with id {node} is running, and offers another map; if it was added \
+                    "the removed node with id {node} offers a later map; if it was added \
                      again, stop all nodes, erase the empty ones again, and start those and it first; otherwise name it as lost"
                 )));
             }
