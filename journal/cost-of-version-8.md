@@ -30,3 +30,17 @@ The same load, three alternating runs under `perf record`:
 The first guess was that [the comparison with the commits since the base](landed-commits.md) uses much CPU time. The profiles do not show that: the threads that merge have under 3% of the
 samples in both versions, or under 6% in the slowest run. Each batch takes longer, and its slow step is not identified. The refusals are those of the limit on peer connections (B476),
 which a backlog of 1,875 changes reaches.
+
+## With the fixes of overload, proxying and repeated requests
+
+Both loads again, three alternating runs. No answer was wrong, and no push or read was refused.
+
+| measure | 57290089 | 11076e36 |
+| --- | --- | --- |
+| Whole push median, east, ms | 5.54, 5.86, 5.82 | 6.11, 6.21, 6.30 |
+| Whole push p99, east | 7.90, 8.51, 8.26 | 8.70, 8.83, 8.70 |
+| Whole push p99, far | 55.8, 56.1, 56.6 | 56.3, 57.1, 56.8 |
+| Ref lookup p99, east | 4.00, 4.19, 4.19 | 4.42, 4.32, 4.22 |
+| Cores of the nodes | 6.25, 6.41, 6.61 | 6.50, 6.64, 6.67 |
+| Changes landed per second | 2,002, 1,993, 1,981 | 1,492, 1,973, 1,373 |
+| Refused landings | 0, 0, 0 | 9%, 0, 15% |

@@ -9,7 +9,7 @@ With `--control`, only one replica restarts during each poll.
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from record_support import IS_CONTROL
+from cluster_support import IS_CONTROL
 from support import Cluster, Verdict, run_test
 
 REPOSITORY = "acme/app"
