@@ -86,14 +86,14 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} refuses objects of the fastest-growing repositories. Enlarge its disk, add a node, or run `refquorum repo purge`."
+          summary: "{{ $labels.instance }} is below its disk watermark, and may refuse objects of the fastest-growing repositories. Enlarge its disk, add a node, or run `refquorum repo purge`."
 
       - alert: RefquorumNodeAwaited
         expr: max(refquorum_awaited_nodes) > 0
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "Groups without a majority wait for {{ $value }} unreachable nodes, which `refquorum cluster status` names. Start them, or run `refquorum cluster declare-lost NODE`."
+          summary: "Groups without a majority wait for {{ $value }} unreachable nodes, which `refquorum cluster status` names. Start them, or run `refquorum cluster declare-lost NODE --token-key-file FILE`."
 
       - alert: RefquorumForeignPeer
         expr: refquorum_foreign_peers > 0

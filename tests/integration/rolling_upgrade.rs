@@ -471,16 +471,8 @@ fn starts_the_ages_of_retained_data_at_the_upgrade() {
 fn revokes_after_the_upgrade_of_a_list_above_half_of_max_refs_size() {
     let cluster = start_upgradable_cluster(&["--set=limits.max_refs_size=8MiB"]);
     let agent = cluster.create_remote().issue_token(&[], 3600);
-    // A loaded machine may not spread a list of this size within the timeout of one request.
-    let revoke_tokens = |request: Value| {
-        let deadline = std::time::Instant::now() + 3 * TIMEOUT;
-        while let response = cluster.call_api(EAST_1, "POST", "tokens/revoke", &request)
-            && response.status != 204
-        {
-            let may_retry = matches!(response.status, 503 | 504) && std::time::Instant::now() < deadline;
-            assert!(may_retry, "status={}, text={}", response.status, response.text);
-        }
-    };
+    let revoke_tokens =
+        |request: Value| cluster.call_api(EAST_1, "POST", "tokens/revoke", &request).expect_status(204);
     let build_entry =
         |index: u128| json!({"id": format!("{:032x}", u128::MAX - index), "expires_at": u64::MAX});
     revoke_tokens(json!({"revocations": Vec::from_iter((0..149_000).map(build_entry))}));

@@ -18,20 +18,31 @@ use crate::harness::*;
 const BLOB_SIZE: usize = 200_000;
 const HTTP_CONNECTION_KIND: u8 = 2;
 
-/// A relay in front of the peer port of `EAST_1`, which stalls the downloads of `FAR_1` in the middle of a pack.
+/// How a pack gets from `EAST_1` to `FAR_1`.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Transfer {
+    /// `EAST_1` sends it during the upload, as for any ordinary large push.
+    #[default]
+    Stream,
+    Download,
+}
+
+/// A relay in front of a peer port, which stalls the transfers from `EAST_1` to `FAR_1` in the middle of a pack.
 #[derive(Default)]
 struct Relay {
-    /// The downloads that may still begin to stall.
+    transfer: Transfer,
+    /// The transfers that may still begin to stall.
     remaining_count: AtomicUsize,
-    /// The stalled downloads whose connection `FAR_1` has not closed.
+    /// The stalled transfers whose connection `FAR_1` has not closed.
     stalled_count: AtomicUsize,
     is_released: AtomicBool,
 }
 
 impl Relay {
-    fn insert_relay(cluster: &TestCluster, max_stall_count: usize) -> Arc<Self> {
-        cluster.kill_nodes(&[EAST_1]);
-        let config_file = cluster.get_config_file(EAST_1);
+    fn insert_relay(cluster: &TestCluster, transfer: Transfer, max_stall_count: usize) -> Arc<Self> {
+        let node_name = if transfer == Transfer::Download { EAST_1 } else { FAR_1 };
+        cluster.kill_nodes(&[node_name]);
+        let config_file = cluster.get_config_file(node_name);
         let mut config: toml::Table = fs::read_to_string(&config_file).unwrap().parse().unwrap();
         let listen_address = &mut config["peer_network"]["listen_address"];
         let public_address = listen_address.as_str().unwrap().to_owned();
@@ -39,7 +50,7 @@ impl Relay {
         let node_address = public_address.replace("127.0.0.1", "127.0.0.2");
         *listen_address = node_address.clone().into();
         fs::write(&config_file, config.to_string()).unwrap();
-        let relay = Arc::new(Self { remaining_count: max_stall_count.into(), ..Self::default() });
+        let relay = Arc::new(Self { transfer, remaining_count: max_stall_count.into(), ..Self::default() });
         let (listener, listener_relay) = (TcpListener::bind(public_address).unwrap(), relay.clone());
         std::thread::spawn(move || {
             for client in listener.incoming().flatten() {
@@ -47,7 +58,7 @@ impl Relay {
                 std::thread::spawn(move || relay.relay_connection(&client, &server?));
             }
         });
-        cluster.restart_nodes(&[EAST_1]);
+        cluster.restart_nodes(&[node_name]);
         relay
     }
 
@@ -56,18 +67,22 @@ impl Relay {
         client.read_exact(&mut preamble)?;
         server.write_all(&preamble)?;
         [client, server].iter().try_for_each(|socket| socket.set_nodelay(true))?;
-        let is_far_download =
-            preamble[7] == HTTP_CONNECTION_KIND && preamble[8..] == NodeId::from_name(FAR_1).0.to_be_bytes();
+        let (caller_name, mut sender, mut receiver) = match self.transfer {
+            Transfer::Stream => (EAST_1, client, server),
+            Transfer::Download => (FAR_1, server, client),
+        };
+        let is_far_transfer = preamble[7] == HTTP_CONNECTION_KIND
+            && preamble[8..] == NodeId::from_name(caller_name).0.to_be_bytes();
         let is_closed = &AtomicBool::new(false);
         std::thread::scope(|scope| {
             scope.spawn(move || {
-                _ = io::copy(&mut client, &mut server);
+                _ = io::copy(&mut receiver, &mut sender);
                 is_closed.store(true, SeqCst);
-                server.shutdown(Shutdown::Both)
+                sender.shutdown(Shutdown::Both)
             });
             let prefix_size = BLOB_SIZE as u64 / 2;
-            if io::copy(&mut server.take(prefix_size), &mut client).is_ok_and(|size| size == prefix_size)
-                && is_far_download
+            if io::copy(&mut sender.take(prefix_size), &mut receiver).is_ok_and(|size| size == prefix_size)
+                && is_far_transfer
                 && self.remaining_count.try_update(SeqCst, SeqCst, |count| count.checked_sub(1)).is_ok()
             {
                 self.stalled_count.fetch_add(1, SeqCst);
@@ -76,47 +91,67 @@ impl Relay {
                 }
                 self.stalled_count.fetch_sub(1, SeqCst);
             }
-            _ = io::copy(&mut server, &mut client);
-            client.shutdown(Shutdown::Both)
+            _ = io::copy(&mut sender, &mut receiver);
+            receiver.shutdown(Shutdown::Both)
         })
     }
 }
 
-fn push_large_branch(remote: &Remote, index: usize) {
+fn push_large_branch(remote: &Remote, transfer: Transfer, index: usize) {
     let mut pack = PackWriter::new(FORMAT);
     let blob = add_object(&mut pack, ObjectKind::Blob, &generate_random_bytes(BLOB_SIZE));
     let tree = add_tree(&mut pack, FileMode::FILE, [blob]);
     let (oid, name) = (add_commit(&mut pack, tree, None), format!("refs/heads/{index}"));
     // A push with an invalid ref name is not streamed, so the peers download its pack.
     let updates = [(&*name, None, Some(&*oid)), ("refs/heads/..", None, Some(&*oid))];
-    let report = remote.send_raw_push(EAST_1, "", &updates, &pack.finish_pack().unwrap());
+    let updates = if transfer == Transfer::Download { &updates[..] } else { &updates[..1] };
+    let report = remote.send_raw_push(EAST_1, "", updates, &pack.finish_pack().unwrap());
     assert_contains(&report, &format!("ok {name}"));
 }
 
-#[test]
-fn slow_replica_has_a_bounded_number_of_downloads_and_catches_up() {
+fn assert_bounded_transfer_count(transfer: Transfer, expected_max_count: usize) {
     let cluster = TestCluster::start_private(&[]);
-    let (relay, remote) = (Relay::insert_relay(&cluster, usize::MAX), cluster.create_remote());
+    let (relay, remote) = (Relay::insert_relay(&cluster, transfer, usize::MAX), cluster.create_remote());
     let mut max_count = 0;
     for index in 0..120 {
-        push_large_branch(&remote, index);
+        push_large_branch(&remote, transfer, index);
         max_count = max_count.max(relay.stalled_count.load(SeqCst));
     }
-    // The limit is 32. The relay notices the end of a download a little after the next one has begun.
-    assert!((1..=64).contains(&max_count), "max_count={max_count}");
+    assert!((1..=expected_max_count).contains(&max_count), "max_count={max_count}");
     relay.is_released.store(true, SeqCst);
     remote.wait_until_converged(EAST_1);
 }
 
 #[test]
-fn replica_catches_up_after_a_download_has_stalled() {
+fn slow_replica_has_a_bounded_number_of_downloads_and_catches_up() {
+    // The limit is 32. The relay notices the end of a download a little after the next one has begun.
+    assert_bounded_transfer_count(Transfer::Download, 64);
+}
+
+#[test]
+fn slow_replica_has_a_bounded_number_of_streams_and_catches_up() {
+    // The limit is 16, with the same margin.
+    assert_bounded_transfer_count(Transfer::Stream, 32);
+}
+
+fn assert_catch_up_after_stall(transfer: Transfer) {
     let cluster = TestCluster::start_private(&[]);
-    let (relay, remote) = (Relay::insert_relay(&cluster, 1), cluster.create_remote());
+    let (relay, remote) = (Relay::insert_relay(&cluster, transfer, 1), cluster.create_remote());
     for index in (0..).take_while(|_| relay.remaining_count.load(SeqCst) > 0) {
-        assert!(index < 1000, "no download has stalled");
-        push_large_branch(&remote, index);
+        assert!(index < 1000, "no transfer has stalled");
+        push_large_branch(&remote, transfer, index);
     }
     remote.wait_until_converged(EAST_1);
+}
+
+#[test]
+fn replica_catches_up_after_a_download_has_stalled() {
+    assert_catch_up_after_stall(Transfer::Download);
+}
+
+#[test]
+fn replica_catches_up_after_a_stream_has_stalled() {
+    assert_catch_up_after_stall(Transfer::Stream);
 }
 
 #[test]
