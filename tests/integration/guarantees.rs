@@ -58,3 +58,19 @@ fn keeps_retained_values_and_repositories_through_reboots_and_restored_images() 
         assert!(parse_success_count(&report, operation) > 0, "no successful {operation} in:\n{report}");
     }
 }
+
+/// Checks `Availability`, `RefusalTime` and `NotificationTime` too, which other tests could break by using all cores.
+#[test]
+#[ignore = "needs an idle machine"]
+fn keeps_the_time_guarantees_under_faults() {
+    let parent = create_directory();
+    let mut command = create_command(&["check", "--seed=1", "--clients-per-node=1"]);
+    command.arg(
+        "--faults=pause-one,kill-one,isolate-one,pause-two,kill-two,isolate-two,isolate-site,stop-three",
+    );
+    let report = expect_success(command.arg("--dir").arg(parent.path().join("run")));
+    assert_contains(&report, "8 recorded faults");
+    for operation in ["push", "lookup", "long poll"] {
+        assert!(parse_success_count(&report, operation) > 0, "no successful {operation} in:\n{report}");
+    }
+}
