@@ -91,6 +91,30 @@ fn fatal_read_leaves_a_majority() {
     check_fatal_request(ProcessFault::FatalReads);
 }
 
+/// B872
+#[test]
+fn long_poll_continues_after_successive_restarts_of_two_replicas() {
+    let cluster = start_cluster(&[]);
+    let remote = cluster.create_remote();
+    let Topology { proxy, replicas } = read_topology(&remote);
+    let mut oid = remote.create_commit(WEST_1, &build_file_commit(MAIN, None, "base"));
+    // The proxy may prefer either replica.
+    for node_names in [[replicas[0], replicas[1]], [replicas[1], replicas[0]]] {
+        let route = format!("/{MAIN}?wait_seconds=300&known_oid={oid}");
+        std::thread::scope(|scope| {
+            let poll = scope.spawn(|| remote.send_get(proxy, &route));
+            for node_name in node_names {
+                std::thread::sleep(Duration::from_millis(500));
+                cluster.kill_nodes(&[node_name]);
+                cluster.restart_nodes(&[node_name]);
+                wait_for_ready_count(&cluster, proxy, 6);
+            }
+            oid = remote.create_commit(WEST_1, &build_file_commit(MAIN, Some(&oid), &oid));
+            assert_eq!(poll.join().unwrap().expect_json(200)["oid"], oid);
+        });
+    }
+}
+
 #[test]
 fn write_continues_after_replicas_that_cannot_open_connections() {
     let cluster = start_cluster(&[]);

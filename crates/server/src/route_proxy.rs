@@ -41,6 +41,7 @@ pub(crate) fn is_long_poll(call: &Call<'_>, route: Route<'_>) -> bool {
 /// A shutdown of this node ends the wait, as it does on a replica.
 async fn forward_long_poll(call: &Call<'_>, nodes: &[NodeId]) -> Result<Response> {
     let _permit = LONG_POLL_LIMIT.take_permit()?;
+    call.failover.lost_nodes.mark_long_poll();
     if let Some(mut guard) = call.server.shutdown.create_guard() {
         tokio::select! {
             result = poll_replicas(call, nodes, Duration::ZERO) => return result,

@@ -31,12 +31,15 @@ struct State {
     last_loss_at: Option<Instant>,
     /// The number of leading `nodes` that no longer count once they answer a probe.
     removable_count: usize,
+    /// A long poll lasts for minutes and only waits, so successive restarts are the likely cause of its losses.
+    is_long_poll: bool,
 }
 
 impl State {
     fn add_node(&mut self, node: NodeId) {
         if !self.nodes.contains(&node) {
-            let is_related = self.last_loss_at.is_some_and(|time| time.elapsed() < RELATED_LOSS_INTERVAL);
+            let is_related = !self.is_long_poll
+                && self.last_loss_at.is_some_and(|time| time.elapsed() < RELATED_LOSS_INTERVAL);
             self.removable_count = match self.nodes.len() {
                 0 => 1,
                 count => {
@@ -113,6 +116,10 @@ impl LostNodes {
         if !ids.is_empty() {
             headers.insert(LOST_NODES_HEADER, HeaderValue::try_from(ids.join(",")).expect("ids are ASCII"));
         }
+    }
+
+    pub fn mark_long_poll(&self) {
+        self.0.lock().is_long_poll = true;
     }
 
     pub(crate) fn record_loss(&self, node: NodeId) {

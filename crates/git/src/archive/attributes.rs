@@ -2,6 +2,8 @@
 //!
 //! The search of `gix-attributes` has no bound and cannot be cancelled, so only its parser and its patterns are used.
 
+use std::ops::Range;
+
 use foldhash::HashMap;
 use gix_attributes::glob::pattern::{Case, Mode};
 use gix_attributes::glob::{Pattern, wildmatch};
@@ -24,10 +26,11 @@ const MIN_IGNORED_LINE_LENGTH: usize = 2048;
 const MAX_ATTRIBUTES_MEMORY: u64 = 32 << 20;
 const BYTES_PER_MACRO: usize = 256;
 const PARSING_COST_PER_BYTE: usize = 8;
-/// A comparison of this many bytes, or this many steps of a wildcard match, has a traversal cost of 1.
-const BYTES_PER_COST_UNIT: usize = 128;
+/// A comparison or a search of this many bytes, or this many steps of a wildcard match, has a traversal cost of 1.
+const COMPARED_BYTES_PER_COST_UNIT: usize = 128;
+const SEARCHED_BYTES_PER_COST_UNIT: usize = 4;
 const STEPS_PER_COST_UNIT: usize = 16;
-/// Ordinary patterns and paths stay below this bound on their steps, and far from it. Above it, each step costs 1.
+/// Ordinary matches take far fewer steps than their worst case. Each step of it beyond this count costs 1.
 const MAX_DISCOUNTED_STEP_COUNT: usize = 4096;
 /// Their indexes are their ids.
 const ATTRIBUTE_NAMES: [&str; 6] = ["export-ignore", "export-subst", "ident", "text", "crlf", "eol"];
@@ -49,6 +52,8 @@ type Assignments = SmallVec<[(AttributeId, State); 2]>;
 
 struct Rule {
     pattern: Pattern,
+    /// A part of the pattern's text that every matching path contains.
+    literal_range: Range<usize>,
     assignments: Assignments,
 }
 
@@ -93,20 +98,54 @@ fn visit_lines(
     Ok(())
 }
 
+/// Returns the longest part of `text` without a wildcard that precedes any bracket or escape. It neither starts nor ends
+/// with a slash, because `**/` can match nothing.
+fn find_longest_literal(text: &[u8]) -> Range<usize> {
+    let (mut longest_range, mut start) = (0..0, 0);
+    for (index, byte) in text.iter().enumerate().take_while(|(_, byte)| !matches!(byte, b'[' | b'\\')) {
+        match byte {
+            b'*' | b'?' => start = index + 1,
+            b'/' => start += usize::from(start == index),
+            _ if index + 1 - start > longest_range.len() => longest_range = start..index + 1,
+            _ => {}
+        }
+    }
+    longest_range
+}
+
 impl Rule {
-    /// Returns the traversal cost of the worst case of a match with `path`, whose last component is `name`.
-    fn estimate_match_cost(&self, path: &[u8], name: &[u8]) -> usize {
+    /// Charges the worst case of each step before it runs. `name` is the last component of `path`.
+    fn match_path(
+        &self,
+        cost: &mut TraversalCost,
+        path: &[u8],
+        name: &[u8],
+        is_directory: bool,
+    ) -> Result<bool> {
         let Pattern { text, mode, first_wildcard_pos } = &self.pattern;
         let subject =
             if mode.contains(Mode::NO_SUB_DIR) && !mode.contains(Mode::ABSOLUTE) { name } else { path };
-        let step_count = match *first_wildcard_pos {
-            Some(index) if !mode.contains(Mode::ENDS_WITH) && subject.starts_with(&text[..index]) => {
-                (text.len() - index) * (subject.len() - index)
+        cost.charge_units(1 + (text.len() + subject.len()) / COMPARED_BYTES_PER_COST_UNIT)?;
+        if let Some(index) = *first_wildcard_pos
+            && !mode.contains(Mode::ENDS_WITH)
+            && subject.starts_with(&text[..index])
+        {
+            let literal = &text[self.literal_range.clone()];
+            cost.charge_units((literal.len() + subject.len()) / SEARCHED_BYTES_PER_COST_UNIT)?;
+            if memchr::memmem::find(subject, literal).is_none() {
+                return Ok(false);
             }
-            _ => 0,
-        };
-        let divisor = if step_count <= MAX_DISCOUNTED_STEP_COUNT { STEPS_PER_COST_UNIT } else { 1 };
-        1 + (text.len() + subject.len()) / BYTES_PER_COST_UNIT + step_count / divisor
+            let step_count = (text.len() - index) * (subject.len() - index);
+            let discounted_count = step_count.min(MAX_DISCOUNTED_STEP_COUNT);
+            cost.charge_units(discounted_count / STEPS_PER_COST_UNIT + step_count - discounted_count)?;
+        }
+        Ok(self.pattern.matches_repo_relative_path(
+            path.into(),
+            Some(path.len() - name.len()).filter(|offset| *offset > 0),
+            Some(is_directory),
+            Case::Sensitive,
+            wildmatch::Mode::NO_MATCH_SLASH_LITERAL,
+        ))
     }
 }
 
@@ -165,7 +204,11 @@ impl<'a> AttributeStack<'a> {
                 }
                 Kind::Pattern(pattern) if !assignments.is_empty() => {
                     charge_memory(2 * size_of::<Rule>() + pattern.text.len() + heap_size)?;
-                    rules.push(Rule { pattern, assignments });
+                    rules.push(Rule {
+                        literal_range: find_longest_literal(&pattern.text),
+                        pattern,
+                        assignments,
+                    });
                 }
                 _ => {}
             }
@@ -208,24 +251,12 @@ impl<'a> AttributeStack<'a> {
     fn assign_states(&mut self, cost: &mut TraversalCost, path: &[u8], is_directory: bool) -> Result<()> {
         self.assigned_ids.drain(..).for_each(|id| self.states[id as usize] = None);
         let name = &path[memchr::memrchr(b'/', path).map_or(0, |index| index + 1)..];
-        for file in &self.files {
-            let estimate_cost = |rule: &Rule| rule.estimate_match_cost(&path[file.prefix_length..], name);
-            cost.charge_units(file.rules.iter().map(estimate_cost).sum())?;
-        }
         let mut pending = SmallVec::<[_; 8]>::new();
         for file in self.files.iter().rev() {
-            let relative_path = &path[file.prefix_length..];
-            let name_offset = Some(relative_path.len() - name.len()).filter(|offset| *offset > 0);
-            for Rule { pattern, assignments } in file.rules.iter().rev() {
+            for rule in file.rules.iter().rev() {
                 self.reader.check_cancellation()?;
-                if pattern.matches_repo_relative_path(
-                    relative_path.into(),
-                    name_offset,
-                    Some(is_directory),
-                    Case::Sensitive,
-                    wildmatch::Mode::NO_MATCH_SLASH_LITERAL,
-                ) {
-                    pending.extend(assignments.iter().copied());
+                if rule.match_path(cost, &path[file.prefix_length..], name, is_directory)? {
+                    pending.extend(rule.assignments.iter().copied());
                 }
                 while let Some((id, state)) = pending.pop() {
                     cost.charge_units(1)?;

@@ -172,9 +172,21 @@ fn rejects_a_large_link_or_attributes_file_before_the_first_byte() {
 fn charges_wildcard_patterns_before_their_match() {
     let attributes = format!("*{}b* text\n", "a".repeat(2000)).repeat(300);
     assert_rejected(
-        &[(".gitattributes", attributes.as_bytes()), (&"a".repeat(4000), b"")],
+        &[(".gitattributes", attributes.as_bytes()), (&("a".repeat(3999) + "b"), b"")],
         "max_traversal_cost",
     );
+}
+
+/// B910
+#[test]
+fn archives_long_paths_under_many_directory_patterns() {
+    let attributes: String =
+        (0..200).map(|index| format!("**/src/test/resources/kind{index:03}/**/*.bin eol=crlf\n")).collect();
+    let directory = "service/".repeat(10) + "src/test/resources/kind007";
+    let paths = Vec::from_iter((0..3000).map(|index| format!("{directory}/{index:05}.bin")));
+    let mut files = Vec::from_iter(paths.iter().map(|path| (&**path, &b"a\n"[..])));
+    files.extend([(".gitattributes", attributes.as_bytes()), ("src/test/resources/kind001/a.bin", b"a\n")]);
+    compare_with_git(&GitDirectory::init_repository(SHA1), &files);
 }
 
 #[test]
