@@ -220,6 +220,14 @@ async fn generate_response(
     match lacks_want {
         // The caller must get the error, however late, because a peer may have the object.
         true => Ok(build_response(StatusCode::OK, RESULT_TYPE, body.await?)),
-        false => wait_with_keepalives(body, request, &call.head.headers, request_id).await,
+        false => {
+            // The last check of the call precedes the keepalives, and so may precede the wait for this body.
+            let (context, credential) = (call.server.cluster.context.clone(), call.credential);
+            let body = body.and_then(async move |body| {
+                context.check_arriving_credential(credential).await?;
+                Ok(body)
+            });
+            wait_with_keepalives(Box::pin(body), request, &call.head.headers, request_id).await
+        }
     }
 }
