@@ -31,3 +31,14 @@ inputs at most 1 KiB, so they say nothing about limits; `tests/integration/limit
 
 45 s per target, after the transport and the peer pack had changed, had one finding. `read_peer_pack` reserved 503 MB for the entry count that
 a 19-byte input declared; the reservation had been added to keep a million-object transfer from doubling its table. It now waits for 1,024 real entries.
+
+## Landings, patches and archives
+
+Each target ran for 20 minutes from an empty corpus, with the limits of `fuzz/run` and the default stack, on a busy machine. None had a finding.
+The inputs have at most 1 KiB, so the large cases are left to `merge::limits` and `archives`. The runs precede the fixes of B850, B910 and B912.
+
+| Target | Executions | Checks beyond the absence of a panic |
+| --- | --- | --- |
+| `merge` | 105,826 | The pack is valid, and a batch has the results of its single changes |
+| `patch` | 1,013,249 | The patch turns the first text into the second |
+| `archive` | 328,971 | The archive is complete, and has its declared lengths |
