@@ -142,3 +142,26 @@ fn replica_without_any_trace_of_a_deleted_ref_does_not_restore_it() {
     assert_contains(&fixture.send_push(WEST_1, &[(&name, None, oid)]), UNKNOWN_OUTCOME);
     assert_eq!(fixture.admin.read_ref(EAST_1, &name), None);
 }
+
+#[test]
+fn reports_a_refusal_only_for_a_push_that_the_replica_has_not_seen_commit() {
+    let cluster = TestCluster::start_private(&[]);
+    let fixture = Fixture::new(&cluster);
+    let [_, _, oid] = fixture.get_oids();
+    let [resent_updates, repeated_updates, new_updates] =
+        [FIRST_BRANCH, SECOND_BRANCH, BRANCH].map(|name| [(name, None, oid)]);
+    for updates in [&resent_updates, &repeated_updates] {
+        assert_contains(&fixture.send_push(EAST_1, updates), "ok refs/");
+    }
+    fixture.update_ref(SECOND_BRANCH, oid, None);
+    fixture.admin.wait_until_converged(EAST_1);
+    fixture.agent.read_push_advertisement(EAST_1);
+    fixture.admin.list_refs(EAST_2);
+    cluster.kill_nodes(&[WEST_1, WEST_2, FAR_1]);
+    for node_name in [EAST_1, EAST_2] {
+        let report = fixture.send_push(node_name, &resent_updates);
+        assert!(report.contains(UNKNOWN_OUTCOME) && !report.contains("ng refs/"), "report={report}");
+    }
+    assert_contains(&fixture.send_push(EAST_1, &repeated_updates), &format!("ng {SECOND_BRANCH} no quorum"));
+    assert_contains(&fixture.send_push(EAST_1, &new_updates), &format!("ng {BRANCH} no quorum"));
+}

@@ -23,7 +23,7 @@ use refquorum_git::pkt_line::{KEEPALIVE_INTERVAL, KEEPALIVE_PACKET};
 use refquorum_git::receive_pack::{Capabilities, Command, PushRequest, encode_fatal_message, encode_report};
 use refquorum_transport::Body;
 use refquorum_transport::body::box_body;
-use refquorum_types::{NodeId, RefName, RepositoryName};
+use refquorum_types::{NodeId, RefName, RepositoryId, RepositoryName};
 use tokio::sync::Notify;
 
 use super::landing::{encode_stored_notice, is_landing, land_push};
@@ -62,6 +62,8 @@ pub(crate) async fn serve_push(
         Err(error) if error.classify_error().0 == StatusCode::SERVICE_UNAVAILABLE => Err(error),
         Err(error) => return Err(error),
     };
+    // A `Repository` that outlasted a slow upload would prevent the removal of a former seat.
+    let repository_id = open_result.iter().flatten().next().map(|repository| repository.get_id().clone());
     let mut capabilities = Capabilities::default();
     let mut section = match CommandSection::read_section(call.server, body, &mut capabilities).await {
         Ok(section) => section,
@@ -106,13 +108,15 @@ pub(crate) async fn serve_push(
         Err(error) => {
             // Git reads the response only after it has sent the whole body.
             body.discard_rest(call.server.get_limits().slow_client_timeout).await;
+            let error = Box::pin(reclassify_refusal(call, repository_id, &section.request, error)).await;
             let report = report_failure(call, &section.request, &error, Instant::now());
             return Ok(build_ok_response(RESULT_TYPE, report));
         }
     };
     let Origin::Client(connection) = origin else {
         let call = &Call { credential, body: Bytes::new(), ..*call };
-        return Ok(build_ok_response(RESULT_TYPE, complete_push(call, name, &section, upload).await));
+        let report = complete_push(call, name, repository_id, &section, upload).await;
+        return Ok(build_ok_response(RESULT_TYPE, report));
     };
 
     let sends_keepalives = section.request.capabilities.side_band;
@@ -130,7 +134,7 @@ pub(crate) async fn serve_push(
             received_at,
             body: Bytes::new(),
         };
-        complete_push(&call, &name, &section, upload).await
+        complete_push(&call, &name, repository_id, &section, upload).await
     };
     Ok(build_response(
         StatusCode::OK,
@@ -201,6 +205,7 @@ fn check_command_count(call: &Call<'_>, request: &PushRequest) -> Result<()> {
 async fn complete_push(
     call: &Call<'_>,
     name: &RepositoryName,
+    repository_id: Option<RepositoryId>,
     section: &CommandSection,
     mut upload: Upload,
 ) -> Bytes {
@@ -251,7 +256,28 @@ async fn complete_push(
             Err(error) => break error,
         }
     };
+    drop(upload);
+    let error = Box::pin(reclassify_refusal(call, repository_id, request, error)).await;
     report_failure(call, request, &error, started_at)
+}
+
+/// Replaces a refusal, or the end of the token, by an unknown outcome if an earlier copy of `request` may have committed.
+/// The update itself checks its rejections.
+async fn reclassify_refusal(
+    call: &Call<'_>,
+    repository_id: Option<RepositoryId>,
+    request: &PushRequest,
+    error: Error,
+) -> Error {
+    let is_refusal =
+        matches!(error.classify_error().0, StatusCode::SERVICE_UNAVAILABLE | StatusCode::UNAUTHORIZED);
+    let Some(id) = repository_id.filter(|_| is_refusal) else { return error };
+    let mut writer = call.build_writer();
+    writer.push_digest = compute_push_digest(call, request);
+    let updates = request.commands.iter().filter_map(|command| parse_update(call, command).ok());
+    let updates = Vec::from_iter(updates);
+    let result = call.server.cluster.repositories.check_refused_push(&id, &writer, &updates).await;
+    result.map_or_else(Error::from, |()| error)
 }
 
 async fn open_current_repository(
@@ -300,8 +326,7 @@ async fn apply_commands(
             writer.set_pack_streams(streams);
             pack = Some(data);
         }
-        let may_be_resent = request.capabilities.agent && !call.claims.extension.is_single_connection;
-        writer.push_digest = may_be_resent.then(|| compute_push_digest(request));
+        writer.push_digest = compute_push_digest(call, request);
         writer.is_import =
             call.claims.is_admin() && request.push_options.iter().any(|option| option[..] == *b"import");
         repository.update_refs(&writer, &updates, is_atomic, pack).await?
@@ -313,7 +338,11 @@ async fn apply_commands(
     Ok(results)
 }
 
-fn compute_push_digest(request: &PushRequest) -> RequestDigest {
+/// Returns `None` if `request` cannot be a resent push.
+fn compute_push_digest(call: &Call<'_>, request: &PushRequest) -> Option<RequestDigest> {
+    if !request.capabilities.agent || call.claims.extension.is_single_connection {
+        return None;
+    }
     let mut bytes = vec![u8::from(request.capabilities.atomic)];
     for Command { old_oid, new_oid, name } in &request.commands {
         let [old_bytes, new_bytes] =
@@ -323,7 +352,7 @@ fn compute_push_digest(request: &PushRequest) -> RequestDigest {
             bytes.extend_from_slice(field);
         }
     }
-    RequestDigest::from_bytes(&bytes)
+    Some(RequestDigest::from_bytes(&bytes))
 }
 
 /// Returns the `ng` reason. For a stale ref, programs match `stale` or the message of stock Git.

@@ -1,7 +1,7 @@
 //! Keeps a push that libcurl has resent from committing again, and from being rejected. Needs cluster version 8.
 //!
 //! The actor of a push has a digest of its commands, so the history of each ref shows whether an equal push of the token
-//! has committed. If it has, the outcome is unknown, unless the push is provably new. Git echoes nothing of its
+//! has committed. If it has, the outcome is unknown, unless the push is provably new. Git echoes no nonce of its
 //! advertisement, but a new push follows one that has its old values, whereas a ref returns to its old value only after
 //! the advertisement of a resent push. The rule is the same for every command, whether it would commit or fail.
 
@@ -14,9 +14,10 @@ use quick_cache::sync::Cache;
 use refquorum_replication::{Command, Registers, Selector, Sequence, Value};
 use refquorum_types::{Actor, ClusterVersion, NodeId, ObjectId, QUORUM_SIZE, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use super::validate::MAX_INLINE_UPDATE_COUNT;
-use super::{RefError, Update};
+use super::{RefError, RefUpdate, Update, Writer};
 use crate::environment::BlockingPool;
 use crate::replica_host::ReadOptions;
 use crate::retention::RunningTime;
@@ -30,6 +31,8 @@ const CHANGES_PER_PAGE: usize = 64;
 /// Bounds the search for an old value that the ref has never had.
 const MAX_SEARCHED_CHANGE_COUNT: usize = 4096;
 const MAX_REFS_PER_SEARCH: usize = 1024;
+/// Bounds the wait of a refusal for the index, because a stalled disk may be its cause.
+const REFUSAL_INDEX_TIMEOUT: Duration = Duration::from_secs(1);
 
 type TokenId = [u8; 16];
 
@@ -51,6 +54,14 @@ struct SearchedRef {
     has_old_value: bool,
     /// Identifies the change to `version` if that has skipped versions, as in a transaction of several refs.
     change_time: Option<SystemTime>,
+}
+
+impl SearchedRef {
+    fn new(registers: &Registers, name: &RefName, old_oid: Option<ObjectId>) -> Self {
+        let has_old_value = registers.get_value(name.as_str()).and_then(Value::get_oid) == old_oid;
+        let version = registers.get_version(name.as_str());
+        Self { name: name.clone(), old_oid, version, has_old_value, change_time: None }
+    }
 }
 
 /// What a replica knows of an equal push that has changed a ref. Of several results, the greatest counts.
@@ -217,6 +228,42 @@ fn build_resend_error(name: &RefName) -> Error {
     ))
 }
 
+impl Repositories {
+    /// Returns the actor with the digest of the push, if `writer` has one that may have been resent.
+    fn build_push_actor(&self, writer: &Writer) -> Option<Arc<Actor>> {
+        let context = &self.context;
+        let is_enabled = context.has_version(ClusterVersion::V8) && !context.config.retention.is_zero();
+        let digest = writer.push_digest.filter(|_| is_enabled)?;
+        let actor = Arc::unwrap_or_clone(context.build_actor(&writer.credential)?);
+        Some(Arc::new(Actor { push_digest: Some(digest.to_short_digest()), ..actor }))
+    }
+
+    /// Fails with [`Error::OutcomeUnknown`] if the local history shows that a refused push may repeat a committed one. It
+    /// asks no other replica, because a lack of the majority or of capacity has usually caused the refusal.
+    pub async fn check_refused_push(
+        self: &Arc<Self>,
+        id: &RepositoryId,
+        writer: &Writer,
+        updates: &[RefUpdate],
+    ) -> Result<()> {
+        let Some(actor) = self.build_push_actor(writer) else { return Ok(()) };
+        // Only a voter has the history.
+        let Ok(handle) = self.replicas.open_voting_replica(id).await else { return Ok(()) };
+        let (registers, storage) = (handle.get_registers(), &self.context.storage);
+        let refs = updates.iter().map(|update| SearchedRef::new(&registers, &update.name, update.old_oid));
+        let mut request = SearchPush { repository: id.clone(), actor, refs: refs.collect() };
+        let mut results = request.retain_suspected_refs(request.search_locally(self, &registers).await?)?;
+        if !results.is_empty() && !results.contains(&SearchResult::Committed) {
+            _ = timeout(REFUSAL_INDEX_TIMEOUT, storage.wait_until_indexed(storage.get_last_position())).await;
+            results = request.search_locally(self, &registers).await?;
+        }
+        match results.iter().position(|result| *result == SearchResult::Committed) {
+            Some(index) => Err(build_resend_error(&request.refs[index].name)),
+            None => Ok(()),
+        }
+    }
+}
+
 impl Repository {
     /// Call it after the read of a push advertisement.
     pub fn record_advertisement_time(&self, credential: Credential) {
@@ -281,13 +328,8 @@ impl Repository {
 }
 
 impl Update<'_> {
-    /// Returns the actor with the digest of the push, if the update is one that may have been resent.
     pub(super) fn build_push_actor(&self) -> Option<Arc<Actor>> {
-        let context = &self.repository.repositories.context;
-        let is_enabled = context.has_version(ClusterVersion::V8) && !context.config.retention.is_zero();
-        let digest = self.writer.push_digest.filter(|_| is_enabled)?;
-        let actor = Arc::unwrap_or_clone(context.build_actor(&self.writer.credential)?);
-        Some(Arc::new(Actor { push_digest: Some(digest.to_short_digest()), ..actor }))
+        self.repository.repositories.build_push_actor(self.writer)
     }
 
     /// Fails if one of `commands` may have committed in an earlier copy of the push, before the state `registers`. It needs
@@ -296,10 +338,7 @@ impl Update<'_> {
         let Some(actor) = self.build_push_actor() else { return Ok(()) };
         let Repository { repositories, handle, .. } = self.repository;
         let build_searched_ref = |(_, Command { name, expected, .. }): &(usize, Command)| {
-            let old_oid = expected.as_ref().and_then(Value::get_oid);
-            let has_old_value = registers.get_value(name.as_str()).and_then(Value::get_oid) == old_oid;
-            let version = registers.get_version(name.as_str());
-            SearchedRef { name: name.clone(), old_oid, version, has_old_value, change_time: None }
+            SearchedRef::new(registers, name, expected.as_ref().and_then(Value::get_oid))
         };
         for commands in commands.chunks(MAX_REFS_PER_SEARCH) {
             let refs = commands.iter().map(build_searched_ref).collect();
