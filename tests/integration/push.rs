@@ -283,6 +283,25 @@ fn push_from_an_old_full_clone_sends_few_extra_objects_after_a_restart() {
 }
 
 #[test]
+fn restarted_node_advertises_the_clone_of_another_token_with_the_same_scope() {
+    let cluster = TestCluster::start_private(&[]);
+    let (remote, local) = (cluster.create_remote(), create_linear_history(3));
+    local.run_git(&["push", &remote.get_url(EAST_1), "main~2:refs/heads/main", "main:refs/heads/topic"]);
+    let [first_agent, second_agent] = [(); 2].map(|()| remote.issue_token(&["refs/heads/agent/*"], 3600));
+    GitRepository::clone_remote(&["--depth=1", "--branch=topic", &first_agent.get_url(EAST_1)]);
+    let have_line = format!("{} .have", local.resolve_revision("main"));
+    for node_name in NODES {
+        wait_until("the clone is advertised", || {
+            first_agent.read_push_advertisement(node_name).contains(&have_line)
+        });
+    }
+    cluster.kill_nodes(&[WEST_1]);
+    cluster.restart_nodes(&[WEST_1]);
+    cluster.wait_until_settled(EAST_1);
+    assert_contains(&second_agent.read_push_advertisement(WEST_1), &have_line);
+}
+
+#[test]
 fn advertises_the_base_oid_of_a_token_if_it_is_a_stored_commit() {
     let cluster = TestCluster::get_shared();
     let (remote, local) = (cluster.create_remote(), create_linear_history(4300));

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use refquorum_cluster::{MAX_BRANCH_TIP_COUNT, ReceivedTip, RefSnapshot, Repository};
 use refquorum_git::upload_pack::FetchRequest;
 use refquorum_types::ObjectId;
@@ -46,13 +47,15 @@ pub(super) fn has_writable_ref(claims: &Claims, refs: &RefSnapshot) -> bool {
     })
 }
 
-/// Asks the peers for the clones of a token before its first push, if this node knows of none.
+/// Asks the peers for the clones of a token and of its write scope before its first push, if this node knows no clone of
+/// the token.
 pub(super) async fn copy_missing_tips(claims: &Claims, repository: &Repository) {
     let token_hash = compute_token_hash(claims);
     if !has_writable_ref(claims, &repository.get_local_refs())
         && repository.list_clone_tips(token_hash).is_empty()
     {
-        Box::pin(repository.copy_clone_tips(token_hash)).await;
+        let writer_hashes = [claims.get_write_scope().compute_hash(), token_hash];
+        Box::pin(join_all(writer_hashes.map(|writer_hash| repository.copy_clone_tips(writer_hash)))).await;
     }
 }
 
