@@ -221,6 +221,40 @@ fn leaves_the_clone_intact_if_an_excluded_ref_advances_between_two_requests() {
     clone.check_objects();
 }
 
+#[test]
+fn excludes_a_ref_after_a_rolling_restart_has_erased_the_records() {
+    let cluster = TestCluster::start_private(&[]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let url = remote.get_url(EAST_1);
+    (0..6).for_each(|index| _ = local.commit_file("file", index.to_string()));
+    local.run_git(&["push", &url, "main", "main~4:refs/heads/release"]);
+    let [linear_clone, merged_clone] = [(); 2].map(|()| GitRepository::clone_remote(&["--depth=1", &url]));
+    let restart_nodes = || {
+        for node_name in NODES {
+            cluster.kill_nodes(&[node_name]);
+            cluster.restart_nodes(&[node_name]);
+        }
+        remote.wait_for_refs(WEST_1);
+    };
+    local.commit_file("file", "6");
+    local.run_git(&["push", &url, "main"]);
+    let output = fetch_through_two_nodes(&remote, &linear_clone, "--shallow-exclude=release", restart_nodes);
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(linear_clone.count_commits("origin/main"), 5);
+    linear_clone.run_failing_git(&["cat-file", "-e", &local.resolve_revision("main~5")]);
+
+    // The merge is a boundary, so only the pack itself can ensure that `main` gets the history of the first list.
+    let merge = local.run_git(&["commit-tree", "-m", "Merge", "-p", "main", "-p", "main~5", "main^{tree}"]);
+    local.run_git(&["push", &url, &format!("{merge}:{MAIN}")]);
+    let output = fetch_through_two_nodes(&remote, &merged_clone, "--shallow-exclude=release", || {
+        local.run_git(&["push", &url, "main~3:refs/heads/release"]);
+        restart_nodes();
+    });
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(merged_clone.count_commits("main"), 4);
+    merged_clone.check_objects();
+}
+
 /// Stores the objects of `pack` on `node_name` alone, with a push that fails because `tree` is no commit.
 fn store_on_one_replica(remote: &Remote, node_name: &str, pack: PackWriter, tree: &str) {
     let report =

@@ -113,6 +113,12 @@ impl FetchRequest {
             && (self.is_shallow_list_request() || self.can_send_pack())
     }
 
+    /// Returns whether [`Self::prepare_covering_response`] can replace a response whose [`ListRecord`] may conflict. The
+    /// other conflicts need a commit that is not stored, or would shorten a branch.
+    pub fn has_covering_response(&self) -> bool {
+        !self.deepen.excluded_names.is_empty() && self.can_send_pack()
+    }
+
     /// Returns the bytes that start the response whatever the repository holds.
     pub fn get_response_prefix(&self) -> &'static [u8] {
         match self.version {
@@ -294,6 +300,25 @@ impl FetchRequest {
         reader: &ObjectReader<'_>,
         refs: &dyn RefSnapshot,
     ) -> Result<FetchResponse> {
+        self.build_response(reader, refs, false)
+    }
+
+    /// Like [`Self::prepare_response`], but safe whatever values the excluded refs had for the shallow list of the client.
+    /// Its pack has the whole history if the client could not detect that it lacks a part of that list.
+    pub fn prepare_covering_response(
+        &self,
+        reader: &ObjectReader<'_>,
+        refs: &dyn RefSnapshot,
+    ) -> Result<FetchResponse> {
+        self.build_response(reader, refs, true)
+    }
+
+    fn build_response(
+        &self,
+        reader: &ObjectReader<'_>,
+        refs: &dyn RefSnapshot,
+        covers_every_list: bool,
+    ) -> Result<FetchResponse> {
         let wants = self.look_up_all_wants(reader, refs)?;
         let haves = look_up_haves(reader, &self.haves)?;
         // A relative depth needs all haves, so that it shortens no branch.
@@ -328,6 +353,15 @@ impl FetchRequest {
         }
         let mut pack = None;
         if has_pack {
+            if covers_every_list
+                && self.deepen.may_extend_beyond_wants(
+                    reader,
+                    &peel_to_commits(reader, &wants)?,
+                    &client_shallow,
+                )?
+            {
+                update = ShallowUpdate { unshallow: client_shallow.clone(), ..ShallowUpdate::default() };
+            }
             let specification = PackSpecification {
                 wants,
                 haves,

@@ -1,5 +1,7 @@
 //! Computes the new shallow boundary of a deepen request.
 
+use std::collections::VecDeque;
+
 use refquorum_types::ObjectId;
 
 use crate::generate::CommitGraph;
@@ -94,6 +96,32 @@ impl Deepen {
             extends_beyond_wants,
             conflicting_commits: Vec::new(),
         })
+    }
+
+    /// Returns whether some values of `excluded_names` may set [`ShallowUpdate::extends_beyond_wants`]. None does if each
+    /// of `client_shallow` follows a want without a merge, because no commit between them can then be a boundary.
+    pub(super) fn may_extend_beyond_wants(
+        &self,
+        reader: &ObjectReader<'_>,
+        wants: &[ObjectId],
+        client_shallow: &[ObjectId],
+    ) -> Result<bool> {
+        let mut graph = CommitGraph::new(reader, &[]);
+        let (mut unreached, mut indexes) =
+            (OidSet::from_iter(client_shallow.iter().copied()), VecDeque::from_iter(graph.add_nodes(wants)));
+        let mut visited = foldhash::HashSet::default();
+        while let Some(index) = indexes.pop_front().filter(|_| !unreached.is_empty()) {
+            let node = graph.load_node(index)?;
+            unreached.remove(&node.oid);
+            // With `min_time`, any commit can be a boundary.
+            if let [parent] = node.parents[..]
+                && self.min_time.is_none()
+                && visited.insert(parent)
+            {
+                indexes.push_back(parent);
+            }
+        }
+        Ok(!unreached.is_empty())
     }
 }
 

@@ -164,8 +164,19 @@ impl FetchTask {
         let (tasks, id, task) = (&server.blocking_tasks, self.repository.get_id().clone(), self.clone());
         let mut response =
             tasks.run_read_task(&id, move |reservation| task.prepare_response(reservation)).await?;
-        if let Some(record) = response.list_record.take() {
-            self.repository.exchange_list_record(record).await?;
+        if let Some(record) = response.list_record.take()
+            && let Err(error) = self.repository.exchange_list_record(record).await
+        {
+            if !self.request.has_covering_response() {
+                return Err(error.into());
+            }
+            let task = self.clone();
+            let prepare_response = move |reservation: &Reservation| {
+                let refs = FetchRefs { repository: &task.repository, snapshot: &task.snapshot };
+                let reader = task.repository.get_reader().with_reservation(reservation);
+                Ok(task.request.prepare_covering_response(&reader, &refs)?)
+            };
+            response = tasks.run_read_task(&id, prepare_response).await?;
         }
         let write_response = move |reservation: &Reservation, output: &mut dyn Write| {
             self.write_response(Some(response), reservation, output)
