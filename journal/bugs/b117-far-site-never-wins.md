@@ -12,5 +12,6 @@
 - **Failed attempt at that:** Once 16 advertisements of a scope had had no push, further ones counted for its four most updated refs. The far node then won `release` 22 times in 30 s.
   An independent reviewer (a model) showed that far clients with nothing to push then delayed a near agent's own branch by 460 ms, so it was undone. Two coordinators are no evidence of
   a second writer, because a balancer spreads one agent's pushes.
+- **Considered, not built:** Counting the ref of the last rejected push of the token. That needs one push, and a far client of a busy ref rarely gets past the advertisement.
 - **Cost:** While a far client competes, near updates of that ref wait for up to 0.44 s per reservation. In that run they committed 1,746 times instead of 2,350.
 - **Tests:** `admission::starvation::tests` in `refquorum-cluster`, and `keeps_a_reservation_for_the_round_trips_of_a_pull_and_a_push` in `refquorum-simulation`.
