@@ -320,3 +320,23 @@ fn first_read_of_a_damaged_object_continues_on_another_replica() {
         "ok refs/",
     );
 }
+
+#[test]
+fn streamed_push_that_finds_a_damaged_object_continues_on_another_replica() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let (remote, content) = (cluster.create_remote(), generate_random_bytes(2000));
+    let base_oid = push_content(&remote, MAIN, None, &content);
+    remote.wait_until_converged(EAST_1);
+    stop_and_damage_node(&cluster, &[&content]);
+    cluster.restart_nodes(&[EAST_1]);
+    cluster.wait_until_settled(EAST_1);
+
+    let (mut pack, edited) = (PackWriter::new(ObjectFormat::Sha1), [&content[..], b"edit"].concat());
+    let hash_blob = |data| refquorum_git::hash_object(ObjectFormat::Sha1, ObjectKind::Blob, data).unwrap();
+    pack.add_ref_delta(&hash_blob(&content), &refquorum_git::delta::create_delta(&content, &edited));
+    let large_blob = add_object(&mut pack, ObjectKind::Blob, &generate_random_bytes(1 << 20));
+    let tree = add_tree(&mut pack, FileMode::FILE, [hash_blob(&edited), large_blob]);
+    let oid = add_commit(&mut pack, tree, Some(&base_oid));
+    let update = (MAIN, Some(&*base_oid), Some(&*oid));
+    assert_contains(&remote.send_raw_push(EAST_1, "", &[update], &pack.finish_pack().unwrap()), "ok refs/");
+}

@@ -202,6 +202,23 @@ mod tests {
         assert_eq!(exchange_record(Vec::new(), vec![0b10]), Some(false));
     }
 
+    /// Shows the open bug B940.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the pack request passes without the record of its list")]
+    async fn passes_no_conflicting_pack_after_a_pause_or_a_replacement() {
+        let exchange_record = |commits: &UnshallowedCommits, listed_bits, conflict_bits| {
+            let record = ListRecord { request_hash: 0, listed_bits, conflict_bits };
+            commits.exchange_record(&ExchangeUnshallowed { repository_hash: 0, record })
+        };
+        let commits = UnshallowedCommits::new(false);
+        exchange_record(&commits, vec![1], Vec::new());
+        assert_eq!(exchange_record(&commits, Vec::new(), vec![1]), Some(true));
+        tokio::time::advance(RECORD_LIFETIME).await;
+        let answers = [commits, UnshallowedCommits::new(false)]
+            .map(|commits| exchange_record(&commits, Vec::new(), vec![1]));
+        assert!(!answers.contains(&Some(false)), "the pack request passes without the record of its list");
+    }
+
     #[test]
     fn evicts_only_the_repository_that_fills_the_table() {
         let mut table = RecordTable::default();

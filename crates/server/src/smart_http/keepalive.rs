@@ -174,6 +174,26 @@ mod tests {
         }
     }
 
+    /// Shows the open bug B941.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a late refusal has status=200")]
+    async fn reports_a_late_refusal_with_its_status() {
+        let request = format!("0011command=fetch00010031want {}000cdeepen 10008done0000", "1".repeat(40));
+        let Ok(Request::Fetch(request)) =
+            parse_request(ProtocolVersion::V2, ObjectFormat::Sha1, request.as_bytes())
+        else {
+            panic!("request={request} is no fetch");
+        };
+        let body = Box::pin(async {
+            sleep(Duration::from_secs(30)).await;
+            Err(Error::from_overload("no memory"))
+        });
+        let result =
+            wait_with_keepalives(body, Arc::new(request), &HeaderMap::new(), RequestId::generate_new()).await;
+        let status = result.map_or_else(|error| error.classify_error().0, |response| response.status());
+        assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE, "a late refusal has status={status}");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn sends_a_byte_in_each_interval_of_a_slow_response() {
         let want = format!("0031want {}", "1".repeat(40));
