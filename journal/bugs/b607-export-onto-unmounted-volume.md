@@ -10,5 +10,6 @@
   - Requiring an existing directory breaks every script that exports into a new one, and still accepts an empty mount point.
   - A marker file with an option such as `--create` is sound, but breaks every first run and the same scripts. Those would pass the option always, and regain the bug.
   - A path in a record of the cluster means nothing across machines, and a container sees a mount point even if the host's volume is absent.
+  - A record of the path in the cluster would also refuse the second machine with the same path, and each directory that is deleted on purpose. Without state, this run and a documented first one have the same arguments and the same files, so any fix refuses the first one too.
 - **Cost:** One small file per volume. After the retirement of a volume, an export below its mount point fails until that file is deleted.
 - **Tests:** `backups::export_fails_below_the_mount_point_of_an_absent_volume`; `refquorum-admin`, `transfer::volumes::tests`. The expected failure is `backups_0_8/export_without_state_onto_unmounted_volume`.

@@ -1,8 +1,10 @@
 # B766: the exporter of 0.6.0 exports an unfinished restore
 
-- **Status:** open, without an attempt.
+- **Status:** fixed, once all nodes run 0.8.0.
 - **Finder:** an independent tester (a model).
-- **Symptom:** It exports a repository that is `restoring`, and exits with 0.
+- **Symptom:** It exported a repository that is `restoring`, and exited with 0.
 - **Cause:** From cluster version 7 on, the markers that it obeys are no longer written.
-- **Options, none built:** Write those markers too, or refuse the reads of such a repository to a client that does not know `transfer_state`.
-- **Tests:** `tests/known_bugs/run B766`.
+- **Fix:** A node refuses the description of an unfinished repository to a request with a read-only repository token and the `User-Agent` `ureq/3.6.1`, which all earlier exporters send. The commands now send their own.
+- **Rejected options:** Writing the markers too would give clones a wrong `HEAD`, and would not cover the transfers of release 0.7.0. That exporter also obeys them only if the id has changed. Nothing else in its requests differs from those of other readers.
+- **Cost:** Another program with that library version, no `User-Agent` of its own and such a token gets 409 for an unfinished repository. A proxy that replaces the header disables the check.
+- **Test:** `transfer_states::no_node_describes_an_unfinished_repository_to_the_exporter_of_release_0_6`.

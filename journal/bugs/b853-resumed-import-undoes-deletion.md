@@ -1,9 +1,9 @@
 # B853: an import into an unfinished or empty repository undoes a deletion
 
-- **Status:** open. It is a remainder of B761.
+- **Status:** fixed, except for [B953](b953-import-into-emptied-repository.md). It was a remainder of B761.
 - **Finder:** an independent tester (a model).
-- **Symptom:** An import or restore without `--overwrite` creates a ref that a client has deleted, if an earlier transfer has failed, or if the repository has neither refs nor a checkpoint.
-- **Cause:** `may_have_deleted_refs` skips the check of the history in those states.
-- **Failed attempts:** None was made. The check reads one history per created ref, which would apply to each resumption and each first import into an empty repository. The checkpoint does not describe a partial transfer, so a resumption after `retention` would fail.
-- **Workaround:** Delete the ref in the source too.
-- **Tests:** The expected failures of this id in `tests/known_bugs/bugs.toml`.
+- **Symptom:** An import or restore without `--overwrite` created a ref that a client had deleted, if an earlier transfer had failed, or if the repository had neither refs nor a checkpoint.
+- **Cause:** The check of the history was skipped in those states.
+- **Fix:** It runs for every existing repository. The register versions make it unnecessary if no ref was written twice, which covers the resumption of a first import at any age. A transfer into an existing repository records a checkpoint before its mark, so that it can resume within `retention`.
+- **Cost:** The other resumptions, and an import into an empty repository whose settings have changed twice, read one history per created ref. After `retention` or a purge of the history, such a resumption needs `--overwrite`.
+- **Tests:** `transfer::import_into_an_unfinished_or_empty_repository_undoes_no_deletion` and `import_resumes_and_fills_an_unused_repository_after_retention`.

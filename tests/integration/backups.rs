@@ -592,14 +592,19 @@ fn export_keeps_the_files_of_an_unfinished_restore() {
 }
 
 #[test]
-fn restore_of_a_deleted_branch_keeps_the_removed_limit() {
+fn restore_of_a_missing_branch_keeps_the_removed_limit() {
     let (cluster, directory, branch) = (TestCluster::get_shared(), create_directory(), "refs/heads/topic");
     let remote = cluster.create_remote();
     let oid = remote.create_commit(EAST_1, &build_file_commit(branch, None, "content"));
     remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 1})).expect_status(200);
     expect_success(&mut create_repo_command(&cluster, &directory, &format!("export . {}", remote.name)));
-    remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": null})).expect_status(200);
-    remote.update_refs(EAST_1, &[(branch, Some(&oid), None)]).expect_status(200);
+    for command in ["delete", "create"] {
+        cluster.run_admin(&format!("repo {command} {}", remote.name));
+    }
+    let remote = cluster.open_remote(&remote.name);
+    for size in [json!(1), Value::Null] {
+        remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": size})).expect_status(200);
+    }
     let mut restore = create_repo_command(&cluster, &directory, "restore .");
     assert_contains(&expect_failure(&mut restore), "max_stored_size differs");
     assert_eq!(remote.send_get(EAST_1, "").expect_json(200)["max_stored_size"], Value::Null);
@@ -703,16 +708,20 @@ fn export_keeps_the_files_of_an_unfinished_restore_into_an_empty_repository() {
 }
 
 #[test]
-fn failed_restore_of_a_deleted_branch_keeps_the_limit() {
+fn failed_restore_of_a_missing_branch_keeps_the_limit() {
     let (cluster, directory, branch) = (TestCluster::get_shared(), create_directory(), "refs/heads/topic");
     let (remote, hook_directory) = (cluster.create_remote(), create_directory());
-    let oid = remote.create_commit(EAST_1, &build_file_commit(branch, None, "content"));
+    remote.create_commit(EAST_1, &build_file_commit(branch, None, "content"));
     remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 1 << 20})).expect_status(200);
     expect_success(&mut create_repo_command(&cluster, &directory, &format!("export . {}", remote.name)));
-    remote.update_refs(EAST_1, &[(branch, Some(&oid), None)]).expect_status(200);
+    for command in ["delete", "create"] {
+        cluster.run_admin(&format!("repo {command} {}", remote.name));
+    }
+    let remote = cluster.open_remote(&remote.name);
+    remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 1 << 20})).expect_status(200);
     let mut restore = create_repo_command(&cluster, &directory, "restore .");
     cluster.hook_requests(&mut restore, hook_directory.path(), REJECT_PUSHES);
-    expect_failure(&mut restore);
+    assert_contains(&expect_failure(&mut restore), "the hook has refused");
     assert_eq!(remote.send_get(EAST_1, "").expect_json(200)["max_stored_size"], 1 << 20);
 }
 
@@ -772,6 +781,23 @@ fn export_removes_no_file_in_a_linked_directory() {
     let line = format!("export . {}", cluster.create_remote().name);
     expect_success(&mut create_repo_command(&cluster, &directory, &line));
     assert!(other_file.exists());
+}
+
+#[test]
+#[ignore = "needs root, to give a link to another user"]
+fn export_writes_through_no_link_of_another_user() {
+    let (cluster, directory, other_directory) =
+        (TestCluster::get_shared(), create_directory(), create_directory());
+    create_distinct_repository(&cluster, "redirected/a");
+    let link = directory.path().join("redirected");
+    std::os::unix::fs::symlink(&other_directory, &link).unwrap();
+    std::os::unix::fs::lchown(&link, Some(12345), None).unwrap();
+    let mut export = create_repo_command(&cluster, &directory, "export . redirected");
+    assert_contains(&expect_failure(&mut export), "is a symbolic link with uid=12345");
+    assert_eq!(fs::read_dir(&other_directory).unwrap().count(), 0);
+    std::os::unix::fs::lchown(&link, Some(0), None).unwrap();
+    expect_success(&mut export);
+    assert!(other_directory.path().join("a@generations").exists());
 }
 
 #[test]

@@ -237,6 +237,25 @@ fn erasure_names_an_existing_repository_into_which_a_fork_was_restored() {
 }
 
 #[test]
+fn erasure_names_a_fork_that_was_restored_from_an_export_without_its_origin() {
+    let cluster = TestCluster::start_private(&["--set=group_count=8"]);
+    let source = cluster.create_remote();
+    source.create_commit(EAST_1, &build_file_commit(MAIN, None, "secret"));
+    let [restored, sibling] = ["restored", "sibling"].map(|suffix| create_fork(&source, suffix, "HEAD"));
+    // The restore of an export of release 0.7.0 takes the fork's own id as the origin.
+    let id = restored.send_get(EAST_1, "").expect_json(200)["id"].take();
+    cluster.run_admin(&format!("repo purge {}", restored.name));
+    restored.call_api(EAST_1, "PUT", "", &json!({"origin_id": id})).expect_status(201);
+    for (remote, expected) in [
+        (&source, json!([[sibling.name], [restored.name]])),
+        (&restored, json!([[], [source.name, sibling.name]])),
+    ] {
+        let result = remote.call_api(EAST_1, "POST", "/gc", &json!({"erase": true})).expect_json(200);
+        assert_eq!(json!([result["forks"], result["relatives"]]), expected);
+    }
+}
+
+#[test]
 fn restore_adds_the_origin_to_a_repository_that_has_the_exported_refs() {
     let (cluster, directory) = (TestCluster::start_private(&[]), create_directory());
     let (source, path) = (cluster.create_remote(), directory.path().display());

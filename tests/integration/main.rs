@@ -41,6 +41,7 @@ mod failures;
 mod fetch;
 mod follow_tags;
 mod forks;
+mod former_names;
 mod former_owners;
 mod git_differential;
 mod git_limits;

@@ -429,6 +429,82 @@ fn fast_forward_undoes_no_push_that_has_left_the_history() {
     assert_eq!(cluster.open_remote("expired/mirror").list_refs(WEST_1), local.list_refs());
 }
 
+/// Waits until the histories of `main` and `topic` have expired.
+fn wait_for_history_expiry(cluster: &TestCluster, name: &str) {
+    wait_until("the ref history is empty", || {
+        cluster.run_admin(&format!("repo gc {name}"));
+        let read_history = |branch| cluster.run_admin(&format!("repo history {name} refs/heads/{branch}"));
+        ["main", "topic"].map(read_history).iter().all(String::is_empty)
+    });
+}
+
+#[test]
+fn fast_forward_undoes_no_expired_pushes_that_have_returned_to_the_checkpoint() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1", "--set=retention=2s"]);
+    let local = GitRepository::create_empty();
+    local.commit_file("file", "1");
+    let create_command = |name| create_import(&cluster, &format!("{name} --fast-forward"), local.get_path());
+    let cases = [
+        ("returned/reset", ["main", "+main~:refs/heads/main"]),
+        ("returned/deleted", ["topic", ":refs/heads/topic"]),
+    ];
+    cases.into_iter().for_each(|(name, _)| _ = expect_success(&mut create_command(name)));
+    local.commit_file("file", "2");
+    local.run_git(&["branch", "topic"]);
+    for (name, refspecs) in cases {
+        let remote = cluster.open_remote(name);
+        let expected = remote.list_refs(WEST_1);
+        refspecs.iter().for_each(|refspec| _ = local.run_git(&["push", &remote.get_url(EAST_1), refspec]));
+        wait_for_history_expiry(&cluster, name);
+        assert_contains(&expect_failure(&mut create_command(name)), "may have changed since the last import");
+        // A write of the root removes the tombstone of the ref.
+        remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 1 << 30})).expect_status(200);
+        assert_contains(&expect_failure(&mut create_command(name)), "may have changed since the last import");
+        assert_eq!(remote.list_refs(WEST_1), expected);
+    }
+}
+
+#[test]
+fn import_into_an_unfinished_or_empty_repository_undoes_no_deletion() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1", "--set=retention=2s"]);
+    let local = GitRepository::create_empty();
+    local.commit_file("file", "1");
+    local.run_git(&["branch", "topic"]);
+    for (name, state) in [("deleted/unfinished", json!("importing")), ("deleted/empty", json!(null))] {
+        let remote = cluster.open_remote(name);
+        remote.call_api(EAST_1, "PUT", "", &json!({"transfer_state": state})).expect_status(201);
+        for refspec in ["topic", ":refs/heads/topic"] {
+            local.run_git(&["push", &remote.get_url(EAST_1), refspec]);
+        }
+        let mut import = create_import(&cluster, name, local.get_path());
+        assert_contains(&expect_failure(&mut import), "lacks a ref of the source");
+        wait_for_history_expiry(&cluster, name);
+        assert_contains(&expect_failure(&mut import), "may have changed since the last import");
+        assert!(remote.list_refs(WEST_1).is_empty());
+        expect_success(import.arg("--overwrite"));
+    }
+}
+
+#[test]
+fn import_resumes_and_fills_an_unused_repository_after_retention() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1", "--set=retention=2s"]);
+    let local = GitRepository::create_empty();
+    local.commit_file("file", "1");
+    local.run_git(&["branch", "topic"]);
+    let [unused, partial] = ["aged/unused", "aged/partial"].map(|name| cluster.open_remote(name));
+    unused.call_api(EAST_1, "PUT", "", &json!({})).expect_status(201);
+    for size in [1 << 30, 1 << 29] {
+        unused.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": size})).expect_status(200);
+    }
+    partial.call_api(EAST_1, "PUT", "", &json!({"transfer_state": "importing"})).expect_status(201);
+    local.run_git(&["push", &partial.get_url(EAST_1), "main"]);
+    wait_for_history_expiry(&cluster, &partial.name);
+    for remote in [unused, partial] {
+        expect_success(&mut create_import(&cluster, &remote.name, local.get_path()));
+        assert_eq!(remote.list_refs(WEST_1), local.list_refs());
+    }
+}
+
 #[test]
 fn fast_forward_undoes_no_push_that_a_collection_has_purged() {
     let cluster = TestCluster::start_private(&["--set=group_count=1"]);

@@ -170,6 +170,30 @@ fn import_reports_what_it_omits() {
 }
 
 #[test]
+fn no_node_describes_an_unfinished_repository_to_the_exporter_of_release_0_6() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    let request = json!({"repository": remote.name, "ttl_seconds": 3600});
+    let output = cluster.call_api(EAST_1, "POST", "tokens", &request);
+    let token = output.expect_json(201)["token"].as_str().unwrap().to_owned();
+    let path = format!("/api/v1/repos/{}", remote.name);
+    for (state, token, user_agent, expected) in [
+        (Value::Null, &token, "ureq/3.6.1", 200),
+        (json!("restoring"), &token, "ureq/3.6.1", 409),
+        (json!("restoring"), &token, "curl/8", 200),
+        (json!("restoring"), &remote.token, "ureq/3.6.1", 200),
+        (json!("restoring"), &cluster.description.admin_token, "ureq/3.6.1", 200),
+    ] {
+        remote.call_api(EAST_1, "PATCH", "", &json!({"transfer_state": state})).expect_status(200);
+        let headers = [("Authorization", &*format!("Bearer {token}")), ("User-Agent", user_agent)];
+        for node in &cluster.description.nodes {
+            cluster.send_request(&node.name, "GET", &path, &headers, b"").unwrap().expect_status(expected);
+        }
+    }
+    remote.call_api(EAST_1, "PATCH", "", &json!({"transfer_state": null})).expect_status(200);
+}
+
+#[test]
 fn import_does_not_complete_an_unfinished_restore() {
     let (cluster, directory, name) = (TestCluster::get_shared(), create_directory(), "taken-over/a");
     let mirror = GitRepository::create_empty();

@@ -42,6 +42,8 @@ pub fn create_agent(ca_file: Option<&Path>) -> Result<Agent> {
     let config = Agent::config_builder()
         .tls_config(tls_config.build())
         .timeout_connect(Some(CONNECT_TIMEOUT))
+        // A node takes the default of `ureq` for a command of an earlier release.
+        .user_agent(concat!("refquorum/", env!("CARGO_PKG_VERSION")))
         .proxy(None)
         .max_redirects(0)
         .http_status_as_error(false);

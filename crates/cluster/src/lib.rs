@@ -75,6 +75,7 @@ pub use repetition::detect_repetition;
 pub use replica_host::intents::ProxiedWrite;
 pub use replica_host::read_scope::collect_reads;
 pub use repository::audit::UnclonableRef;
+pub use repository::transfer::WriteVersions;
 pub use repository::{
     CatalogRequest, ConfirmedRepository, ForkSource, HistoryCursor, HistoryPage, MAX_BRANCH_TIP_COUNT,
     PurgeScope, ReceiptOwner, ReceivedTip, RefChange, RefError, RefSnapshot, RefUpdate, RelativeNames,

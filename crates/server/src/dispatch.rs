@@ -436,7 +436,7 @@ async fn serve_repository_route(
         RepositoryRoute::FetchDiscovery => Box::pin(advertisement::advertise_fetch(call, repository)).await,
         RepositoryRoute::PushDiscovery => Box::pin(advertisement::advertise_push(call, repository)).await,
         RepositoryRoute::ReadEvents => Box::pin(events::read_repository_events(call, repository)).await,
-        RepositoryRoute::Describe => Box::pin(repositories::describe_repository(repository)).await,
+        RepositoryRoute::Describe => Box::pin(repositories::describe_repository(call, repository)).await,
         // Like the cluster status, this must show an operator why there is no majority.
         RepositoryRoute::ListReplicas if call.claims.is_admin() => {
             return Box::pin(repositories::list_replicas(repository)).await;

@@ -164,6 +164,7 @@ async fn try_nodes(
             AUTHORIZATION,
             ACCEPT_ENCODING,
             RANGE,
+            http::header::USER_AGENT,
             GIT_PROTOCOL_HEADER,
             IDEMPOTENCY_KEY_HEADER,
             PREFER_HEADER,

@@ -15,6 +15,7 @@ use super::chain_objects::{ChainObjects, is_verification_failure};
 use super::clock::Clocks;
 use super::export_locks::DirectoryLock;
 use super::fetch::Fetch;
+use super::former_names::FormerNames;
 use super::generation::{Chain, FORMAT_VERSION, Manifest, compute_refs_checksum, write_ref_changes};
 use super::generation_store::{GenerationStore, StoreWriter};
 use super::git::RefListing;
@@ -57,6 +58,7 @@ pub(crate) fn export_repositories(
     // A diverged repository has no id. The first pass reports it.
     required_ids.remove("");
     let listed_ids = required_ids.clone();
+    let mut expected_ids: HashMap<_, _> = listing.iter().cloned().collect();
     let mut pending_ids: BTreeMap<_, _> = listing.into_iter().collect();
     selection.add_named_repositories(&mut pending_ids)?;
     // A rename between the listings of two shards does not change the id. Every shard reports a diverged repository.
@@ -66,6 +68,7 @@ pub(crate) fn export_repositories(
         false => id.is_empty() || shard.contains_key(id),
     });
     let clocks = &Clocks::measure_cluster(client)?;
+    let former_names = &FormerNames::new(client, export_directory, clocks)?;
     let volumes = VolumeRecords::from_environment();
     volumes.check_mounted(export_directory)?;
     let directory_lock = DirectoryLock::lock_directory(export_directory)?;
@@ -78,8 +81,8 @@ pub(crate) fn export_repositories(
     let (processed_ids, mut result) = (Mutex::new(HashMap::new()), Ok(()));
     let former_ids = &Mutex::new(HashSet::new());
     let export_if_present = |(name, listed_id): &(RepositoryName, String), bar: &ProgressBar| {
-        let result =
-            Export { client, arguments, clocks, name, bar, former_ids }.export_repository(&directory_lock);
+        let result = Export { client, arguments, clocks, name, bar, former_ids, former_names }
+            .export_repository(&directory_lock);
         let result = if selection.names_repository(name) {
             result.map(Some)
         } else {
@@ -112,6 +115,14 @@ pub(crate) fn export_repositories(
         let Some((name, _)) = pending_ids.first_key_value() else { break };
         ensure!(listing_count < MAX_LISTING_COUNT, "{name} has no export, because it is renamed repeatedly");
     }
+    expected_ids.extend(processed_ids.into_inner());
+    let has_failure = result.is_err();
+    result = result.and(former_names.update_tombstones(
+        &directory_lock,
+        &selection.selectors,
+        &expected_ids,
+        has_failure,
+    ));
     // The lock does not prevent a lazy unmount.
     volumes.check_mounted(export_directory)?;
     result.and(export_revocations(client, export_directory, &directory_lock, clocks))
@@ -121,6 +132,8 @@ pub(crate) fn export_repositories(
 struct PreviousExport {
     chain: Chain,
     refs: RefMap,
+    /// A tombstone is never removed, so a repository that has its name again needs a new generation.
+    has_tombstone: bool,
 }
 
 impl PreviousExport {
@@ -145,6 +158,7 @@ impl PreviousExport {
             && manifest.settings == description.settings
             && manifest.recorded_settings.matches_description(description)
             && self.refs == *refs
+            && !self.has_tombstone
             && !self.chain.get_last().has_unlisted_bundle
             // A generation without a parent has only what its refs reach.
             && (manifest.parent.is_none() || self.has_erasure_version(description))
@@ -169,6 +183,7 @@ struct Export<'a> {
     bar: &'a ProgressBar,
     /// Receives the ids that have a generation under `name`, if there are other shards.
     former_ids: &'a Mutex<HashSet<String>>,
+    former_names: &'a FormerNames<'a>,
 }
 
 impl Export<'_> {
@@ -205,6 +220,9 @@ impl Export<'_> {
                 return Ok(result.map(|()| (description, refs, None)));
             }
             self.confirm_description(&reader, &description)?;
+            if let Err(error) = self.former_names.prepare_generation(&writer, self.name, &description.id) {
+                return Ok(Err(error));
+            }
             let write_generation =
                 |parent| self.write_generation(&writer, &reader, url, &description, &refs, parent);
             let parent = previous.as_ref().filter(|previous| previous.is_extensible(&description));
@@ -222,6 +240,15 @@ impl Export<'_> {
             |error: &anyhow::Error| !is_missing_repository(error) && !is_file_system_failure(error);
         let (description, refs, new_number) =
             self.client.run_with_failover(is_retryable, export_from_url)??;
+        if let Some(previous) = previous.as_ref().filter(|_| new_number.is_none())
+            && let Some(cluster_id) = &self.former_names.cluster_id
+            && let Err(error) = writer.record_cluster(previous.chain.get_last(), cluster_id)
+        {
+            self.bar.suspend(|| {
+                eprintln!("warning: no export will record a deletion of {}: {error:#}", self.name)
+            });
+        }
+        self.former_names.record_export(self.name, &description.id);
         let number = new_number.or(previous.map(|previous| previous.chain.get_last().number)).unwrap_or(0);
         let mut defects = describe_unclonable_refs(self.client, self.name, false)?;
         let invalid_names = RefListing::from_refs(&refs).invalid_names;
@@ -249,7 +276,8 @@ impl Export<'_> {
         let Some(number) = store.list_numbers()?.pop() else { return Ok(None) };
         let result = store.read_chain(number).and_then(|chain| {
             chain.verify_bundles()?;
-            Ok(PreviousExport { refs: chain.read_refs()?, chain })
+            let has_tombstone = !matches!(store.read_tombstone(number), Ok(None));
+            Ok(PreviousExport { refs: chain.read_refs()?, chain, has_tombstone })
         });
         if let Err(error) = &result {
             self.bar
@@ -305,6 +333,7 @@ impl Export<'_> {
                 format_version: FORMAT_VERSION,
                 name: Some(self.name.to_string()),
                 id: Some(description.id.clone()),
+                cluster_id: self.former_names.cluster_id.clone(),
                 settings: description.settings.clone(),
                 recorded_settings: RecordedSettings::from_description(description),
                 erasure_version: description.erasure_version.clone(),

@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Result, bail, ensure};
 use indicatif::ProgressBar;
 
-use super::checkpoint::check_history_coverage;
+use super::checkpoint::CheckpointState;
 use super::git::GitCommand;
 use super::import::Import;
 use super::push::ObjectSource;
@@ -46,7 +46,7 @@ pub(super) fn merge_refs(
     Ok(merged_refs)
 }
 
-pub(super) fn has_erasure(description: &RepositoryDescription) -> bool {
+fn has_erasure(description: &RepositoryDescription) -> bool {
     description.erasure_version.as_deref().is_some_and(|version| version != INITIAL_ERASURE_VERSION)
 }
 
@@ -65,6 +65,10 @@ pub(super) fn check_no_reverted_push(
         !has_erasure(description),
         "an erasure has purged the ref history, so the update of {first_name} may restore erased commits: use `git push`"
     );
+    let read_state = || CheckpointState::read_state(import.client, import.name, description);
+    if read_state()?.is_some_and(|state| !state.may_have_reverted_push()) {
+        return Ok(());
+    }
     // Creations need no objects, whose extraction from an export is slow.
     let moves_ref = updates.iter().any(|(name, _)| remote_refs.contains_key(*name));
     let clone = moves_ref.then(|| source.prepare_clone(import.bar)).transpose()?;
@@ -96,8 +100,8 @@ pub(super) fn check_no_reverted_push(
             .collect();
         readers.into_iter().try_for_each(|reader| reader.join().expect("a reader panicked"))
     })?;
-    // An entry may have expired during the reads, so this needs a later description.
-    check_history_coverage(&import.client.get_json(&format!("repos/{}", import.name))?, remote_refs)
+    // An entry may have expired during the reads, so this needs a later state.
+    read_state()?.map_or(Ok(()), |state| state.check_history_coverage(remote_refs))
 }
 
 /// Returns a commit that the update from `old_oid` to `new_oid` adds, and that `lost_oids` reach. One of those that

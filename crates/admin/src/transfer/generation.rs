@@ -117,6 +117,9 @@ pub(super) struct Manifest {
     pub name: Option<String>,
     /// `None` for an export from before 0.3.0, which does not record `max_stored_size` either.
     pub id: Option<String>,
+    /// The cluster that has the repository. Release 0.7.0 wrote none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cluster_id: Option<String>,
     #[serde(flatten)]
     pub settings: RepositorySettings,
     #[serde(flatten)]

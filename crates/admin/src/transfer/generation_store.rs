@@ -3,6 +3,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -10,9 +11,11 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use refquorum_config::TEMPORARY_FILE_PREFIX;
 use refquorum_types::RepositoryName;
+use serde::Serialize;
 
+use super::checked_json::format_checked_json;
 use super::export_locks::{DirectoryLock, ItemLock, create_shared_directory};
-use super::generation::{Chain, Generation, MANIFEST_FILE, REF_CHANGES_FILE};
+use super::generation::{Chain, FileEntry, Generation, MANIFEST_FILE, REF_CHANGES_FILE};
 use super::legacy_export::LegacyExport;
 use super::{is_path_present, read_modification_time};
 use crate::bulk::Selector;
@@ -71,18 +74,20 @@ pub(super) struct ExportedName {
     pub path_name: RepositoryName,
 }
 
-/// Returns the names that match any of `selectors`, or all without a selector. Fails if a selector matches none.
-pub(super) fn list_exported_names(
+/// Returns the names that match any of `selectors`, or all without a selector.
+pub(super) fn list_selected_names(
     export_directory: &Path,
     selectors: &[Selector],
 ) -> Result<Vec<ExportedName>> {
-    let directory_name = export_directory.display();
-    let path_names = list_path_names(export_directory, selectors)
-        .with_context(|| format!("cannot read {directory_name}"))?;
-    ensure!(
-        !path_names.is_empty() || !selectors.is_empty(),
-        "{directory_name} has no file OWNER/NAME.json and no OWNER/NAME{DIRECTORY_SUFFIX}"
-    );
+    let mut path_names = list_path_names(export_directory, selectors)
+        .with_context(|| format!("cannot read {}", export_directory.display()))?;
+    let may_match = |selector: &Selector, path_name: &RepositoryName| match selector {
+        Selector::Owner(_) => true,
+        Selector::Repository(name) => name.as_str().eq_ignore_ascii_case(path_name.as_str()),
+    };
+    path_names.retain(|path_name| {
+        selectors.is_empty() || selectors.iter().any(|selector| may_match(selector, path_name))
+    });
     let read_name = |path_name| ExportedName {
         name: GenerationStore::new(export_directory, &path_name).read_recorded_name(),
         path_name,
@@ -90,13 +95,27 @@ pub(super) fn list_exported_names(
     let mut names: Vec<_> = path_names.into_iter().map(read_name).collect();
     names.sort_by_key(|entry| (entry.name.clone(), entry.name != entry.path_name));
     names.dedup_by(|later, earlier| later.name == earlier.name);
+    names.retain(|entry| {
+        selectors.is_empty() || selectors.iter().any(|selector| selector.matches_name(&entry.name))
+    });
+    Ok(names)
+}
+
+/// Like [`list_selected_names`], but fails if a selector, or the whole directory, has no export.
+pub(super) fn list_exported_names(
+    export_directory: &Path,
+    selectors: &[Selector],
+) -> Result<Vec<ExportedName>> {
+    let (names, directory_name) =
+        (list_selected_names(export_directory, selectors)?, export_directory.display());
+    ensure!(
+        !names.is_empty() || !selectors.is_empty(),
+        "{directory_name} has no file OWNER/NAME.json and no OWNER/NAME{DIRECTORY_SUFFIX}"
+    );
     for selector in selectors {
         let has_match = names.iter().any(|entry| selector.matches_name(&entry.name));
         ensure!(has_match, "{directory_name} has no export of {}", selector.as_str());
     }
-    names.retain(|entry| {
-        selectors.is_empty() || selectors.iter().any(|selector| selector.matches_name(&entry.name))
-    });
     Ok(names)
 }
 
@@ -121,7 +140,7 @@ impl<'a> GenerationStore<'a> {
         LegacyExport { directory: &self.owner_directory, stem: self.stem }
     }
 
-    fn get_generation_directory(&self, number: u64) -> PathBuf {
+    pub fn get_generation_directory(&self, number: u64) -> PathBuf {
         self.directory.join(format_number(number))
     }
 
@@ -299,8 +318,25 @@ impl<'a> GenerationStore<'a> {
             .run_exclusively_if_full(self.name.as_str(), bar, || remove_files(&self.create_writer(None)?))
     }
 
+    /// An operator may link the directory of an owner to another volume. Any other user who can write to the export
+    /// directory could redirect the files with such a link.
+    fn check_link_owner(&self) -> Result<()> {
+        let path = self.owner_directory.display();
+        let metadata = match fs::symlink_metadata(&self.owner_directory) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            result => result.with_context(|| format!("cannot read {path}"))?,
+        };
+        let uid = metadata.uid();
+        ensure!(
+            !metadata.is_symlink() || uid == 0 || uid == rustix::process::geteuid().as_raw(),
+            "{path} is a symbolic link with uid={uid}, expected root or the current user: check its target, and run `chown -h`"
+        );
+        Ok(())
+    }
+
     /// Removes what a killed writer has left. Without `lock`, the caller excludes the other writers.
     fn create_writer(&'a self, lock: Option<ItemLock<'a>>) -> Result<StoreWriter<'a>> {
+        self.check_link_owner()?;
         let staging_directory =
             self.owner_directory.join(format!("{TEMPORARY_FILE_PREFIX}{}@staging", self.stem));
         match fs::remove_dir_all(&staging_directory) {
@@ -379,6 +415,23 @@ impl StoreWriter<'_> {
             .try_for_each(sync_path)?;
         fs::rename(staging_directory, store.get_generation_directory(number))?;
         Ok(sync_path(&store.directory)?)
+    }
+
+    /// Atomically adds a file to the generation `number`, or replaces one that its manifest does not list.
+    pub fn replace_json_file(&self, number: u64, file_name: &str, value: &impl Serialize) -> Result<()> {
+        let (staging_directory, directory) =
+            (&self.staging_directory, self.store.get_generation_directory(number));
+        let replace_file = || -> Result<()> {
+            let owner_directory = File::open(&self.store.owner_directory)?;
+            create_shared_directory(&owner_directory, staging_directory.file_name().unwrap_or_default())?;
+            FileEntry::create_verified_file(staging_directory, file_name, &format_checked_json(value)?)?;
+            fs::rename(staging_directory.join(file_name), directory.join(file_name))?;
+            Ok(sync_path(&directory)?)
+        };
+        let result = replace_file();
+        let removal_result = fs::remove_dir_all(staging_directory);
+        (result.and_then(|()| Ok(removal_result?)))
+            .with_context(|| format!("cannot write {}", directory.join(file_name).display()))
     }
 
     /// The caller removes a generation before its parent.

@@ -9,8 +9,8 @@ use refquorum_config::read_text;
 use refquorum_types::RepositoryName;
 use serde_json::json;
 
-use super::checkpoint::Checkpoint;
-use super::fast_forward::{check_no_reverted_push, has_erasure, merge_refs};
+use super::checkpoint::{Checkpoint, CheckpointState};
+use super::fast_forward::{check_no_reverted_push, merge_refs};
 use super::fsck::describe_fsck_findings;
 use super::git::{GitCommand, Head, RefListing, UNKNOWN_BRANCH, list_source, list_source_refs};
 use super::loose_refs::LooseRefs;
@@ -110,7 +110,8 @@ impl Import<'_> {
         {
             let mut omissions = describe_ref_omissions(&source_listing, &head, branch);
             omissions.extend(loose_refs.check_listing(&source_listing)?);
-            self.renew_checkpoint(&Checkpoint::new(&source_listing.refs, listed_at))?;
+            let checkpoint = Checkpoint::new(&source_listing.refs, listed_at);
+            self.renew_checkpoint(&checkpoint, self.kind == TransferKind::FastForward)?;
             return Ok(build_outcome(false, &source_listing.refs).with_omissions(omissions));
         }
         let directory = self.destination.transfer.create_clone_directory()?;
@@ -142,14 +143,14 @@ impl Import<'_> {
             .with_warnings(warnings))
     }
 
-    /// Records `checkpoint` for a repository that needs no change. A fast-forward also renews an equal one, so that the
-    /// next run is within `retention` of it.
-    fn renew_checkpoint(&self, checkpoint: &Checkpoint) -> Result<()> {
+    /// With `is_forced`, it also renews an equal checkpoint, so that the next run is within `retention` of it.
+    fn renew_checkpoint(&self, checkpoint: &Checkpoint, is_forced: bool) -> Result<()> {
         let description = self.client.get_json(&format!("repos/{}", self.name))?;
-        if let Some(field) = checkpoint.build_field(&description)
-            && (self.kind == TransferKind::FastForward || !checkpoint.is_recorded(&description))
+        if let Some(state) = CheckpointState::read_state(self.client, self.name, &description)?
+            && (is_forced || !checkpoint.is_recorded(&state))
         {
-            self.client.update_settings(self.name, &json!({"import_checkpoint": field}))?;
+            self.client
+                .update_settings(self.name, &json!({"import_checkpoint": checkpoint.build_field(&state)}))?;
         }
         Ok(())
     }
@@ -215,6 +216,7 @@ impl Import<'_> {
         };
         let is_created = self.prepare_destination(&marker)?;
         let (mut has_changed, mut kept_names) = (is_created, Vec::new());
+        let mut may_create_refs = is_created || self.destination.overwrite;
         let mut upload_refs = |url: &str| {
             let (listed_at, remote_refs) = (Instant::now(), client.list_refs(name)?);
             let target_refs = &self.select_target_refs(source, &remote_refs, refs)?;
@@ -222,10 +224,7 @@ impl Import<'_> {
             let description = marker.read_description()?;
             if is_fast_forward && !is_created {
                 check_no_reverted_push(self, &description, source, &remote_refs, refs)?;
-            } else if !is_created
-                && !self.destination.overwrite
-                && (has_erasure(&description) || may_have_deleted_refs(&description, &remote_refs))
-            {
+            } else if !may_create_refs {
                 check_no_reverted_push(self, &description, source, &remote_refs, refs)
                     .context("the repository exists, and lacks a ref of the source: pass --overwrite to create it anyway")?;
             }
@@ -237,7 +236,12 @@ impl Import<'_> {
                     && !remote_refs.is_empty()
                     && check_transfer_finished(&description).is_ok());
             if remote_refs != *target_refs && !is_atomic {
+                // The ref history must cover a resumption only from here on.
+                if !may_create_refs {
+                    self.renew_checkpoint(&Checkpoint::new(&remote_refs, listed_at), true)?;
+                }
                 marker.mark_repository(&description, remote_refs.is_empty())?;
+                may_create_refs = true;
             }
             has_changed |= remote_refs != *target_refs || description.settings != *settings;
             let remote_default_branch = description.settings.default_branch;
@@ -345,13 +349,6 @@ impl Import<'_> {
         }
         Ok(source_refs.clone())
     }
-}
-
-/// Returns false for a repository whose absent refs an unfinished transfer explains, or that has had no refs.
-fn may_have_deleted_refs(description: &RepositoryDescription, remote_refs: &RefMap) -> bool {
-    let has_checkpoint =
-        description.import_checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.refs_checksum.is_some());
-    check_transfer_finished(description).is_ok() && (has_checkpoint || !remote_refs.is_empty())
 }
 
 /// Returns `main`, else `master`, else the first of the branches for whose oid `is_candidate` holds.

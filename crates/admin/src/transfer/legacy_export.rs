@@ -81,6 +81,7 @@ impl<'a> LegacyExport<'a> {
             format_version: FORMAT_VERSION,
             name,
             id,
+            cluster_id: None,
             settings,
             recorded_settings: RecordedSettings { max_stored_size, ..RecordedSettings::default() },
             erasure_version: None,

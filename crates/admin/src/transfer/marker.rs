@@ -5,7 +5,7 @@ use refquorum_types::{RepositoryName, TransferState};
 use serde_json::{Map, Value, json};
 use ureq::http::Method;
 
-use super::checkpoint::Checkpoint;
+use super::checkpoint::{Checkpoint, CheckpointState};
 use super::recorded_settings::RecordedSettings;
 use super::version_6;
 use crate::client::{Client, RepositoryDescription, RepositorySettings, WriteRules};
@@ -173,7 +173,8 @@ impl<'a> TransferMarker<'a> {
             request.insert("transfer_state".into(), Value::Null);
         }
         let has_changes = !request.is_empty();
-        request.extend(checkpoint.build_field(&description).map(|field| ("import_checkpoint".into(), field)));
+        let state = CheckpointState::read_state(self.client, self.name, &description)?;
+        request.extend(state.map(|state| ("import_checkpoint".into(), checkpoint.build_field(&state))));
         if !request.is_empty() {
             self.client.update_settings(self.name, &request.into())?;
         }

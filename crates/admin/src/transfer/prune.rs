@@ -75,8 +75,8 @@ fn select_removable_numbers(
     confirmed_time: Option<SystemTime>,
 ) -> Result<BTreeSet<u64>> {
     let Some((_, older_numbers)) = numbers.split_last() else { return Ok(BTreeSet::new()) };
-    let mut removable_numbers: BTreeSet<_> = if retention.is_zero() {
-        older_numbers.iter().copied().collect()
+    let (mut removable_numbers, cutoff_time): (BTreeSet<_>, _) = if retention.is_zero() {
+        (older_numbers.iter().copied().collect(), None)
     } else {
         let read_export_time = |number: &u64| store.read_generation(*number).ok()?.get_confirmed_time();
         let now = confirmed_time.or_else(|| numbers.iter().rev().find_map(read_export_time));
@@ -85,8 +85,14 @@ fn select_removable_numbers(
         };
         let read_time = |number: &u64| Some(store.read_generation(*number).ok()?.manifest.completed_at);
         let times: Vec<_> = numbers.iter().map(read_time).collect();
-        list_expired_indexes(&times, cutoff_time).into_iter().map(|index| numbers[index]).collect()
+        let indexes = list_expired_indexes(&times, cutoff_time);
+        (indexes.into_iter().map(|index| numbers[index]).collect(), Some(cutoff_time))
     };
+    for &number in older_numbers {
+        if store.read_tombstone(number)?.unwrap_or_default().parse_required_name(cutoff_time)?.is_some() {
+            removable_numbers.remove(&number);
+        }
+    }
     // The chains of the remaining generations. Each generation is in one, because only the newest gets a child.
     let (mut chains, mut required_numbers) = (Vec::new(), BTreeSet::new());
     for number in numbers.iter().rev().filter(|number| !removable_numbers.contains(number)) {

@@ -1,11 +1,12 @@
 //! Recreates repositories from the generations of an export directory.
 
+use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
+use refquorum_types::RepositoryName;
 
 use super::chain_objects::ChainObjects;
 use super::clock::parse_time;
@@ -33,8 +34,25 @@ pub struct RestoreArguments {
     /// Restore this generation of one repository
     #[arg(long = "generation", value_name = "NUMBER", conflicts_with = "time")]
     generation_number: Option<u64>,
+    /// Also restore the names whose repositories an export has found deleted or renamed
+    #[arg(long)]
+    include_deleted: bool,
     #[command(flatten)]
     destination: DestinationArguments,
+}
+
+enum Action {
+    /// Has the number of the generation.
+    Restore(u64),
+    Skip(String),
+    Fail(String),
+}
+
+struct RestoreItem {
+    name: RepositoryName,
+    /// The name of the store. It differs from `name` for a superseded generation of a renamed repository.
+    path_name: RepositoryName,
+    action: Action,
 }
 
 impl RestoreArguments {
@@ -102,6 +120,92 @@ impl RestoreArguments {
         Ok(None)
     }
 
+    /// Returns one item for each of `names`, and one for each renamed repository whose last generation is superseded.
+    fn plan_restore(&self, names: &[ExportedName]) -> Vec<RestoreItem> {
+        let (mut items, mut renamed_items) = (Vec::new(), Vec::new());
+        for entry @ ExportedName { name, path_name } in names {
+            let action = self.select_action(entry).unwrap_or_else(|error| Action::Fail(format!("{error:#}")));
+            items.push(RestoreItem { name: name.clone(), path_name: path_name.clone(), action });
+            if let Err(error) = self.add_renamed_items(entry, &mut renamed_items) {
+                let action =
+                    Action::Fail(format!("an older generation may have a renamed repository: {error:#}"));
+                items.push(RestoreItem { name: name.clone(), path_name: path_name.clone(), action });
+            }
+        }
+        // An export that is killed, or runs in another shard, can leave a tombstone beside a later generation.
+        let read_identity = |item: &RestoreItem| {
+            let Action::Restore(number) = item.action else { return None };
+            let store = GenerationStore::new(&self.export_directory, &item.path_name);
+            let manifest = store.read_generation(number).ok()?.manifest;
+            manifest.id.map(|id| (id, manifest.completed_at))
+        };
+        if renamed_items.is_empty() {
+            return items;
+        }
+        let mut latest_times = HashMap::new();
+        for (id, time) in items.iter().chain(&renamed_items).filter_map(read_identity) {
+            let latest_time = latest_times.entry(id).or_insert(time);
+            *latest_time = time.max(*latest_time);
+        }
+        let used_items = items.iter().filter(|item| !matches!(item.action, Action::Skip(_)));
+        let mut used_names: HashSet<_> = used_items.map(|item| item.name.clone()).collect();
+        for mut item in renamed_items {
+            if read_identity(&item).is_some_and(|(id, time)| latest_times.get(&id) > Some(&time)) {
+                continue;
+            }
+            if let Action::Restore(number) = item.action
+                && !used_names.insert(item.name.clone())
+            {
+                item.action = Action::Fail(format!(
+                    "another repository was renamed to this name, and its last export is generation {number} of {}: \
+                     restore that with --generation, rename it, and delete its tombstone.json",
+                    item.path_name
+                ));
+            }
+            items.push(item);
+        }
+        items
+    }
+
+    fn select_action(&self, ExportedName { name, path_name }: &ExportedName) -> Result<Action> {
+        let store = GenerationStore::new(&self.export_directory, path_name);
+        let is_named = self.selection.names_repository(name);
+        let Some(number) = self.select_generation(&store)? else {
+            ensure!(!is_named, self.describe_absence());
+            return Ok(Action::Skip(self.describe_absence()));
+        };
+        let tombstone = if is_named || self.include_deleted { None } else { store.read_tombstone(number)? };
+        Ok(match tombstone.is_some_and(|tombstone| tombstone.is_obsolete_at(self.time)) {
+            true => Action::Skip(format!(
+                "deleted or renamed after generation {number}: name it, or pass --include-deleted"
+            )),
+            false => Action::Restore(number),
+        })
+    }
+
+    /// Adds the superseded generations of `entry` that are the last export of a repository with another selected name.
+    fn add_renamed_items(&self, entry: &ExportedName, items: &mut Vec<RestoreItem>) -> Result<()> {
+        let store = GenerationStore::new(&self.export_directory, &entry.path_name);
+        // `select_action` reports that error.
+        let Ok(Some(selected_number)) = self.select_generation(&store) else { return Ok(()) };
+        let selectors = &self.selection.selectors;
+        // Only the selection of an owner covers repositories that have no export under their name.
+        let is_selected = |name: &RepositoryName| {
+            let has_owner =
+                |selector: &Selector| matches!(selector, Selector::Owner(_)) && selector.matches_name(name);
+            selectors.is_empty() || selectors.iter().any(has_owner)
+        };
+        if !is_selected(&entry.name) {
+            return Ok(());
+        }
+        for number in store.list_numbers()?.into_iter().filter(|number| *number < selected_number) {
+            let name = store.read_tombstone(number)?.unwrap_or_default().parse_required_name(self.time)?;
+            let (path_name, action) = (entry.path_name.clone(), Action::Restore(number));
+            items.extend(name.filter(is_selected).map(|name| RestoreItem { name, path_name, action }));
+        }
+        Ok(())
+    }
+
     fn describe_absence(&self) -> String {
         match (self.time, self.generation_number) {
             (Some(_), _) => "no generation was complete at the time of --at".into(),
@@ -124,14 +228,14 @@ pub(crate) fn restore_repositories(
     let names = list_exported_names(export_directory, &selection.selectors)?;
     // No revoked token may see a restored repository.
     restore_revocations(client, export_directory, &names)?;
-    let has_generation = AtomicBool::new(false);
-    let restore_repository = |ExportedName { name, path_name }: &ExportedName, bar: &ProgressBar| {
-        let store = GenerationStore::new(export_directory, path_name);
-        let Some(number) = arguments.select_generation(&store)? else {
-            ensure!(!selection.names_repository(name), arguments.describe_absence());
-            return Ok(Outcome::from_success("absent", arguments.describe_absence()));
+    let items = arguments.plan_restore(&names);
+    let restore_repository = |RestoreItem { name, path_name, action }: &RestoreItem, bar: &ProgressBar| {
+        let number = match action {
+            Action::Restore(number) => *number,
+            Action::Skip(reason) => return Ok(Outcome::from_success("absent", reason.clone())),
+            Action::Fail(reason) => bail!("{reason}"),
         };
-        has_generation.store(true, Ordering::Relaxed);
+        let store = GenerationStore::new(export_directory, path_name);
         let chain = store.read_chain(number)?;
         let manifest = &chain.get_last().manifest;
         let mut settings = manifest.recorded_settings.clone();
@@ -143,8 +247,14 @@ pub(crate) fn restore_repositories(
         )
     };
     let parallelism = &destination.transfer.parallelism;
-    parallelism.process_repositories(output, &names, |entry| &entry.name, restore_repository)?;
-    ensure!(has_generation.into_inner(), arguments.describe_absence());
+    parallelism.process_repositories(output, &items, |item| &item.name, restore_repository)?;
+    if !items.iter().any(|item| matches!(item.action, Action::Restore(_))) {
+        let reasons = items.iter().filter_map(|item| match &item.action {
+            Action::Skip(reason) => Some(reason.as_str()),
+            _ => None,
+        });
+        bail!("no repository is restored: {}", reasons.min().unwrap_or_default());
+    }
     Ok(())
 }
 

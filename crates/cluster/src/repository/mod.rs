@@ -18,7 +18,7 @@ pub(crate) mod receipts;
 mod rejected_keys;
 mod signed_requests;
 mod snapshot;
-mod transfer;
+pub(crate) mod transfer;
 mod unshallowed_commits;
 mod update;
 pub(crate) mod voters;

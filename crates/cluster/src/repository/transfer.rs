@@ -5,11 +5,25 @@ use std::time::{Duration, SystemTime};
 use refquorum_replication::{Selector, Value};
 use refquorum_types::{ClusterVersion, RefName, TransferState};
 
-use crate::tables::registers::catalog::FORK_SOURCES_NAME;
+use crate::tables::registers::catalog::{FORK_SOURCES_NAME, ROOT_NAME};
 use crate::tables::registers::fork_sources::{Serial, find_origin, list_origins};
 use crate::tables::registers::horizon::{HORIZON_NAME, Horizon};
 use crate::tables::registers::version_horizon::VERSION_HORIZON_NAME;
 use crate::{ImportCheckpoint, RefSnapshot, Repositories, Repository, Result};
+
+/// Register versions that show whether the refs of a repository were written, also after the expiry of the ref history.
+///
+/// A write of a ref gets a higher version than the ref and the root had, and a write of the root a higher one than any
+/// register below it had. So a write of the root is followed by no other as long as `latest` is its version.
+#[derive(Clone, Copy, Debug)]
+pub struct WriteVersions {
+    /// 0 if the root is absent.
+    pub root: u64,
+    /// The highest version of the root, the refs and their tombstones.
+    pub latest: u64,
+    /// The version of a checkpoint that is written next.
+    pub next_root: u64,
+}
 
 impl Repositories {
     /// A node of version 6 would describe a repository with a `transfer_state` as complete.
@@ -55,6 +69,23 @@ impl Repository {
                 < context.config.retention
         };
         context.has_version(ClusterVersion::V8).then(|| !is_purged && start_time.is_some_and(is_recent))
+    }
+
+    /// Takes time in proportion to the number of refs.
+    pub async fn read_write_versions(&self) -> Result<WriteVersions> {
+        let registers = self.read_all_refs().await?.0;
+        let root = registers.get_version(ROOT_NAME.as_str());
+        // The write of a checkpoint includes the sources.
+        let (mut latest, mut max_version) =
+            (root, root.max(registers.get_version(FORK_SOURCES_NAME.as_str())));
+        for (name, register) in registers.iterate_descendants(&ROOT_NAME) {
+            max_version = max_version.max(register.version);
+            // The collector writes internal registers at any time.
+            if !name.as_str().starts_with("refs/.") {
+                latest = latest.max(register.version);
+            }
+        }
+        Ok(WriteVersions { root, latest, next_root: max_version + 1 })
     }
 
     /// Returns the first repository from which this one descends through forks and restores. `snapshot` is from

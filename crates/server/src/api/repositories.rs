@@ -7,7 +7,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use http::StatusCode;
 use refquorum_cluster::{
     Error as ClusterError, MutableSettings, ProtectedRefs, PurgeScope, ReplicaDescription, ReplicaErasure,
-    ReplicaState, Repository, RepositorySettings, Serial,
+    ReplicaState, Repository, RepositorySettings, Serial, WriteVersions,
 };
 use refquorum_types::encoding::{decode_value, encode_value};
 use refquorum_types::{
@@ -111,10 +111,24 @@ struct RepositoryDescription {
     erasure_version: String,
     /// Null below cluster version 8.
     import_checkpoint: Option<CheckpointDescription>,
+    /// Present only with the parameter `write_versions`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    write_versions: Option<VersionsDescription>,
     /// The compressed size of the objects in the answering replica, including the unreachable ones.
     stored_bytes: u64,
     /// The sorted names of the nodes that hold the repository.
     replicas: Vec<String>,
+}
+
+/// Each write of a ref gets a version above those of that ref and of `root`.
+#[derive(Serialize, ToSchema)]
+struct VersionsDescription {
+    /// The version of the last write to the whole repository, such as a rename, a change of its settings or a checkpoint, or 0.
+    root: u64,
+    /// The highest of `root` and the versions of all refs, including the deleted ones.
+    latest: u64,
+    /// The value of `root` and `latest` if the next write is a `PATCH` with `import_checkpoint`.
+    next_root: u64,
 }
 
 /// The state that the last import or restore has left.
@@ -219,15 +233,37 @@ pub(crate) async fn is_fork_or_purge(call: &Call<'_>, route: AdminRoute<'_>) -> 
     }
 }
 
+/// The exporters up to release 0.6.0 do not know `transfer_state`. They send the default `User-Agent` of their HTTP
+/// library, and a token that only reads the one repository.
+fn may_be_earlier_exporter(call: &Call<'_>) -> bool {
+    call.claims.is_repository_reader()
+        && call.head.headers.get(http::header::USER_AGENT).is_some_and(|value| value == "ureq/3.6.1")
+}
+
 /// Describe a repository.
-#[utoipa::path(get, path = "/repos/{owner}/{name}", responses(
+#[utoipa::path(get, path = "/repos/{owner}/{name}", params(
+    ("write_versions" = Option<bool>, Query, description = "Add the field `write_versions`, which needs a read of all refs"),
+), responses(
     (status = 200, description = "The repository", body = RepositoryDescription),
 ))]
-pub(crate) async fn describe_repository(repository: &Repository) -> Result<Response> {
+pub(crate) async fn describe_repository(call: &Call<'_>, repository: &Repository) -> Result<Response> {
+    let mut write_versions = None;
+    if call.parse_parameter("write_versions")? == Some(true) {
+        let WriteVersions { root, latest, next_root } = repository.read_write_versions().await?;
+        write_versions = Some(VersionsDescription { root, latest, next_root });
+    }
     let (snapshot, erasure_version) = repository.read_root_and_erasure_version().await?;
     let (settings, settings_version) = repository.get_versioned_settings(&snapshot)?;
     let summary =
         build_summary(repository.get_name(), repository.get_default_branch(), repository.get_object_format());
+    if settings.transfer_state.is_some() && may_be_earlier_exporter(call) {
+        return Err(Error::new(
+            StatusCode::CONFLICT,
+            "upgrade_required",
+            "an import or restore of this repository has not finished, which the `repo export` of release 0.6.0 would \
+             ignore: upgrade that program, or in another one send your own User-Agent",
+        ));
+    }
     let checkpoint = settings.import_checkpoint;
     let describe_checkpoint = |is_within_retention| CheckpointDescription {
         refs_checksum: checkpoint.map(|checkpoint| format!("{:032x}", checkpoint.refs_checksum)),
@@ -243,6 +279,7 @@ pub(crate) async fn describe_repository(repository: &Repository) -> Result<Respo
         import_checkpoint: repository
             .is_checkpoint_within_retention(&snapshot, checkpoint)
             .map(describe_checkpoint),
+        write_versions,
         stored_bytes: repository.read_stored_bytes().await?,
         replicas: repository.list_replica_names(),
     };

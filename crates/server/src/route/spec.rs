@@ -187,7 +187,7 @@ impl RepositoryRoute<'_> {
             Self::FetchDiscovery => (Read, Empty, Unchecked, FetchDiscovery),
             Self::PushDiscovery => (Query, Empty, Unchecked, PushDiscovery),
             Self::UploadPack => (Read, Buffered, Unchecked, UploadPack),
-            Self::Describe => (Read, Empty, Only(&[]), Api),
+            Self::Describe => (Read, Empty, Only(&["write_versions"]), Api),
             Self::ReadEvents => (Read, Empty, Only(&["cursor", "wait_seconds"]), Api),
             Self::ListReplicas => (Read, Empty, Only(&[]), Api),
             Self::ListRefs => (Read, Empty, Only(&["prefix", "start_after", "limit"]), Api),

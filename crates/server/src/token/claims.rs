@@ -199,6 +199,10 @@ impl Claims {
         }
     }
 
+    pub fn is_repository_reader(&self) -> bool {
+        matches!(&self.grant, Grant::Repository { write_scope, .. } if *write_scope == *EMPTY_SCOPE)
+    }
+
     pub fn get_write_scope(&self) -> &WriteScope {
         match &self.grant {
             Grant::Admin => &FULL_SCOPE,

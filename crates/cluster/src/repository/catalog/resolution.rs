@@ -7,7 +7,7 @@ use refquorum_types::{RepositoryId, RepositoryKey, RepositoryName};
 use super::{MAX_ATTEMPT_COUNT, build_contention_error, refuse_if_unknown};
 use crate::replica_host::register::{ReadRegister, SwapRegister, VersionedRegister};
 use crate::tables::registers::catalog::{
-    CatalogEntry, ENTRY_NAME, ROOT_NAME, RepositoryState, Root, RootRecord,
+    CatalogEntry, ENTRY_NAME, FORK_SOURCES_NAME, ROOT_NAME, RepositoryState, Root, RootRecord,
 };
 use crate::{Credential, Error, Repositories, Result};
 
@@ -174,6 +174,7 @@ impl Repositories {
         old: &ObservedRoot,
         new: Root,
     ) -> Result<bool> {
+        let sources_swap = self.build_sources_swap(old, &new).await?;
         self.publish_receipt(&old.value).await?;
         let request = SwapRegister {
             repository: old.repository.clone(),
@@ -182,7 +183,24 @@ impl Repositories {
             removes_descendants: new.is_permanently_deleted(),
             new: Some(encode_value(&new).into()),
         };
-        self.replicas.swap_register(credential, request).await
+        self.replicas.swap_registers(credential, request, sources_swap).await
+    }
+
+    /// The write that records the checkpoint of a restore includes the origins. No replica then has the finished
+    /// repository without them, so no recovery separates the two.
+    async fn build_sources_swap(&self, old: &ObservedRoot, new: &Root) -> Result<Option<SwapRegister>> {
+        let get_checkpoint =
+            |root: &Root| root.get_record().and_then(|record| record.settings.import_checkpoint);
+        if get_checkpoint(new).is_none() || get_checkpoint(new) == get_checkpoint(&old.value) {
+            return Ok(None);
+        }
+        Ok(self.read_fork_sources(&old.repository).await?.map(|sources| SwapRegister {
+            repository: old.repository.clone(),
+            name: FORK_SOURCES_NAME.clone(),
+            expected: Some(sources.clone()),
+            new: Some(sources),
+            removes_descendants: false,
+        }))
     }
 
     pub(super) async fn swap_record(

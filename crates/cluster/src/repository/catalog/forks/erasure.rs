@@ -87,7 +87,7 @@ impl Rpc for FindForks {
 }
 
 impl Repositories {
-    async fn read_fork_sources(&self, repository: &RepositoryId) -> Result<Option<Bytes>> {
+    pub(crate) async fn read_fork_sources(&self, repository: &RepositoryId) -> Result<Option<Bytes>> {
         let read = ReadRegister { repository: repository.clone(), name: FORK_SOURCES_NAME.clone() };
         self.replicas.read_register(read).await
     }
@@ -192,18 +192,43 @@ impl Repositories {
 
     /// Returns the repositories that have the origin of one of `erased`.
     async fn find_relatives(self: &Arc<Self>, erased: &[RepositoryId]) -> Result<BTreeSet<RepositoryId>> {
+        let origins = self.read_origins(erased).await?;
+        if !self.context.has_version(ClusterVersion::V8) {
+            let groups = origins.iter().map(|origin| origin.group).collect();
+            let request =
+                FindForks { sources: origins.iter().cloned().collect(), searches_all_groups: false };
+            let relatives = self.query_groups(request, Some(&groups)).await?.into_iter().flatten();
+            return Ok(relatives.chain(origins).collect());
+        }
+        // An export of release 0.7.0 has no origin, so the origin of a fork that is restored from it is the exported
+        // fork. The register of that one outlasts its purge, and joins the two families.
+        let (mut relatives, mut searched_serials, mut sources) = (BTreeSet::new(), BTreeSet::new(), origins);
+        let mut origin_serials: BTreeSet<_> = sources.iter().filter_map(find_serial).collect();
+        while !sources.is_empty() {
+            searched_serials.extend(sources.iter().filter_map(find_serial));
+            let request = FindForks { sources: sources.into_iter().collect(), searches_all_groups: true };
+            let found: BTreeSet<_> = self.query_groups(request, None).await?.into_iter().flatten().collect();
+            let is_origin =
+                |id: &&RepositoryId| find_serial(id).is_some_and(|serial| origin_serials.contains(&serial));
+            sources = self.read_origins(&Vec::from_iter(found.iter().filter(is_origin).cloned())).await?;
+            origin_serials.extend(sources.iter().filter_map(find_serial));
+            sources.extend(found.iter().cloned());
+            sources.retain(|id| find_serial(id).is_some_and(|serial| !searched_serials.contains(&serial)));
+            relatives.extend(found);
+        }
+        Ok(relatives)
+    }
+
+    /// The group of each result is that of the repository which has it as an origin.
+    async fn read_origins(&self, repositories: &[RepositoryId]) -> Result<BTreeSet<RepositoryId>> {
         let mut origins = BTreeSet::new();
-        for repository in erased {
+        for repository in repositories {
             for serial in list_origins(repository, self.read_fork_sources(repository).await?.as_ref()) {
                 let key = RepositoryKey::Git { object_format: repository.get_object_format(), serial };
                 origins.insert(RepositoryId { group: repository.group, key });
             }
         }
-        let searches_all_groups = self.context.has_version(ClusterVersion::V8);
-        let groups = (!searches_all_groups).then(|| origins.iter().map(|origin| origin.group).collect());
-        let request = FindForks { sources: origins.iter().cloned().collect(), searches_all_groups };
-        let relatives = self.query_groups(request, groups.as_ref()).await?.into_iter().flatten();
-        Ok(relatives.chain(origins.into_iter().filter(|_| !searches_all_groups)).collect())
+        Ok(origins)
     }
 
     /// Adds the names of `repositories` to `relatives`, and returns those that have never had one. `serials` are those of

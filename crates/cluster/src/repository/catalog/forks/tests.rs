@@ -164,6 +164,22 @@ async fn transaction_of_a_fork_includes_its_sources() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn last_transaction_of_a_restore_includes_its_origin() {
+    let nodes = TestNode::start_cluster().await;
+    let repository = TestNode::create_repository(&nodes).await.remove(0);
+    let (repositories, name, credential) =
+        (&repository.repositories, repository.get_name(), Credential::for_node());
+    repositories.add_origin(credential, name, [7; 12]).await.unwrap();
+    let checkpoint = repositories.build_import_checkpoint(1, Duration::ZERO).await.unwrap();
+    let set_checkpoint = |settings: &mut MutableSettings| settings.import_checkpoint = Some(checkpoint);
+    repositories.update_settings(credential, name, None, set_checkpoint).await.unwrap();
+    let snapshot = repository.read_root_and_erasure_version().await.unwrap().0;
+    let get_transaction = |name: &RefName| snapshot.0.get_register(name.as_str()).unwrap().transaction;
+    assert_eq!(get_transaction(&FORK_SOURCES_NAME), get_transaction(&ROOT_NAME));
+    assert_eq!(repository.list_added_origins(&snapshot), [[7; 12]]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn erasure_names_a_fork_that_has_lost_its_sources() {
     let nodes = TestNode::start_cluster().await;
     let replicas = TestNode::create_repository(&nodes).await;
