@@ -2,7 +2,7 @@
 //!
 //! The model applies each commit of a landed source once. All commits have one author line and message.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use LandingMethod::{Merge, Rebase, Squash};
 use rand::rngs::StdRng;
@@ -94,13 +94,24 @@ impl History {
 
 #[test]
 fn lands_each_commit_of_continued_branches_once() {
+    check_sequences(select_seeds(16));
+}
+
+#[test]
+fn skips_the_commits_whose_copies_have_returned_to_the_branch_after_a_reset() {
+    check_sequences(81..82);
+}
+
+fn check_sequences(seeds: Range<u64>) {
     let (git, mut agreed_count, mut landed_count) = (GitDirectory::init_repository(SHA1), 0, 0);
-    for seed in select_seeds(16) {
+    for seed in seeds {
         let (random, cache) = (&mut StdRng::seed_from_u64(seed), &mut AncestorCache::default());
         let history = History { repository: Repository::new(SHA1) };
         let base = history.commit_values(None, Values::default());
         // Each value of the target, with the commits that have landed up to it.
         let (mut heads, mut states) = ([base; 3], vec![(base, HashSet::new())]);
+        // The commits that the result of a landing stands for. After a reset, an agent can return it to the target.
+        let mut sources_by_result = HashMap::<ObjectId, Vec<ObjectId>>::new();
         for step in 0..60 {
             let ((tip, mut landed_oids), agent) =
                 (states[states.len() - 1].clone(), random.random_range(0..heads.len()));
@@ -125,6 +136,9 @@ fn lands_each_commit_of_continued_branches_once() {
                     history.list_ancestors(tip, &mut visited, &mut branch_oids);
                     history.list_ancestors(change.source, &mut visited, &mut new_oids);
                     let has_pull = new_oids.iter().any(|oid| history.list_parents(oid).len() > 1);
+                    let source_oids = new_oids.clone();
+                    landed_oids
+                        .extend(branch_oids.iter().filter_map(|oid| sources_by_result.get(oid)).flatten());
                     new_oids.retain(|oid| !landed_oids.contains(oid));
                     let model_values =
                         history.apply_commits(history.read_values(tip), &new_oids, &branch_oids);
@@ -168,6 +182,7 @@ fn lands_each_commit_of_continued_branches_once() {
                             );
                         }
                     }
+                    sources_by_result.extend((oid != tip).then_some((oid, source_oids)));
                     // A squash without an effect lands nothing.
                     landed_oids
                         .extend(new_oids.into_iter().filter(|_| oid != tip || change.method == Rebase));
