@@ -193,6 +193,19 @@ fn api_routes_answer_correctly_and_every_waiter_is_notified() {
 }
 
 #[test]
+fn landing_runs_twice_with_one_seed_on_one_cluster() {
+    let cluster = TestCluster::start_private(&["--set=group_count=8"]);
+    let cache_directory = tempfile::tempdir().unwrap();
+    let arguments = format!(
+        "land --branches 20 --files 1 --duration 1s --agents 10 --landing-rate 50 --timeout 60s --reuse {}",
+        cache_directory.path().display()
+    );
+    for _ in 0..2 {
+        assert_answered(&run_bench(&cluster, &arguments), &["landing"]);
+    }
+}
+
+#[test]
 fn landing_runs_beside_the_standard_load() {
     let report = run_bench(
         &TestCluster::start_private(&["--set=group_count=8"]),

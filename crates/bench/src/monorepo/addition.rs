@@ -39,12 +39,14 @@ fn add_entry(
 
 impl Monorepo {
     /// Returns a child of `parent`, its new blob of about `compressed_size` bytes, and its thin pack.
+    /// `message_random` determines only the commit message.
     pub fn build_addition(
         &self,
         parent: &Commit,
         directory_seed: u64,
         compressed_size: usize,
         random: &mut SmallRng,
+        message_random: &mut SmallRng,
     ) -> (ObjectId, ObjectId, Vec<u8>) {
         let (name, mut writer) = (format!("added_{:016x}.rs", random.random::<u64>()), create_pack_writer());
         let mut text = format!("// {name}\n").into_bytes();
@@ -52,7 +54,8 @@ impl Monorepo {
         let blob = add_whole_object(&mut writer, ObjectKind::Blob, &text);
         let entry = TreeEntry { mode: FileMode::FILE, name: name.as_bytes(), oid: blob };
         let tree = add_entry(&parent.root, directory_seed, entry, &mut writer);
-        let commit = encode_commit(tree, [parent.oid], ROOT_UNIX_SECONDS + parent.generation + 1, random);
+        let commit =
+            encode_commit(tree, [parent.oid], ROOT_UNIX_SECONDS + parent.generation + 1, message_random);
         (add_whole_object(&mut writer, ObjectKind::Commit, &commit), blob, finish_pack(writer))
     }
 }

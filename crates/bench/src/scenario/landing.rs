@@ -71,9 +71,12 @@ pub fn run_scenario(run: &Run, options: &LandingOptions) -> Result<()> {
     let tokens = issue_tokens(&workload, target, options.agent_count)?;
 
     let (name, mut random) = (target.replace("/heads/", "/land/"), create_random(run.seed, "landing", 0));
+    // The cluster takes the commit of an earlier run for a repetition, so the messages do not depend on the seed.
+    let mut message_random = create_random(rand::random(), "landing messages", 0);
     let prepare_change = |_| {
         let (directory_seed, size) = (random.random(), draw_log_uniform(&mut random, 500, 5000));
-        let (commit, blob, pack) = workload.monorepo.build_addition(&base, directory_seed, size, &mut random);
+        let (commit, blob, pack) =
+            workload.monorepo.build_addition(&base, directory_seed, size, &mut random, &mut message_random);
         PreparedChange {
             blob,
             body: encode_push(&[RefUpdate { name: &name, old: None, new: Some(commit) }], &pack),
