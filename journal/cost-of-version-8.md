@@ -28,7 +28,7 @@ The same load, three alternating runs under `perf record`:
 | Batches in 8 s | 781, 759, 814 | 407, 149, 582 |
 
 The first guess was that [the comparison with the commits since the base](landed-commits.md) uses much CPU time. The profiles do not show that: the threads that merge have under 3% of the
-samples in both versions, or under 6% in the slowest run. Each batch takes longer, and its slow step is not identified. The refusals are those of the limit on peer connections (B476),
+samples in both versions, or under 6% in the slowest run. Each batch takes longer, for [the verification of its objects](bugs/b970-landings-refused-at-2000-per-second.md). The refusals are those of the limit on peer connections (B476),
 which a backlog of 1,875 changes reaches.
 
 ## With the fixes of overload, proxying and repeated requests
