@@ -18,7 +18,7 @@ Only the chosen ones were built.
 | Commits without a record | A three-way merge onto the parent of a similar commit of the branch, which must give its tree | Git's patch id depends on the context lines, and misses a squash. |
 | A match without a record, whose lines have changed since | Skipped only if the author line and the message are equal too, and the branch has no revert | Git skips each match, which omits the new change of another agent. |
 | A match without a record, whose edit is undone | A conflict | Git skips it, which omits a new change that equals a reverted one. |
-| Search for similar commits | An index of changed paths in the cache of ancestors, then hashes of lines. An equal author line and message also selects a candidate. | A comparison with each commit since the base, for each change |
+| Search for similar commits | An index of changed paths in the cache of ancestors, then hashes of lines, then a search for the new pairs of lines. An equal author line and message also selects a candidate. | A comparison with each commit since the base, for each change |
 
 A token that may land can forge a record for the commit of another agent. It could also land that commit and revert it.
 
@@ -45,8 +45,7 @@ A first fix skipped a commit if the tip had the edits of its copy. Random sequen
 
 ## What it cannot see
 
-- An author line and a message that more than 16 commits since the base share select no candidate.
-- If several commits of the branch make an edit together, and the last adds only lines that the file has elsewhere, its revert is not noticed.
+[B974](bugs/b974-unrecognized-edits-without-record.md) lists the edits without a record that a landing does not recognize.
 
 ## Cost
 

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::budget::{COST_PER_ITEM, MAX_LANDING_COST};
 use super::objects::NewObjects;
-use super::patch_hashes::{ChangedPaths, MAX_INDEXED_ENTRY_COUNT, has_common_hash};
+use super::patch_hashes::{ChangedPaths, LineSearch, MAX_INDEXED_ENTRY_COUNT, has_common_hash};
 use crate::error::check_limit;
 use crate::object::Commit;
 use crate::{BYTES_PER_OID, CommitGraph, ObjectKind, OidMap, OidSet, Result};
@@ -29,6 +29,8 @@ const MAX_TIP_WALK_LENGTH: usize = 4096;
 const GENERATION_SIZE: usize = 64 << 20;
 const BYTES_PER_COMMIT: usize = 4 * BYTES_PER_OID;
 const BYTES_PER_KEY: usize = 64;
+/// The memory of a further commit under a key that the index has, with the spare capacity of its list.
+const BYTES_PER_KEY_USE: usize = 8;
 /// The cost of a commit that the index returns.
 const COST_PER_CANDIDATE: usize = 128;
 /// The cost of a binary search among line hashes.
@@ -80,10 +82,6 @@ fn list_changed_paths(objects: &NewObjects<'_>, commit: &CommitSummary) -> Resul
     .map(Some)
 }
 
-fn estimate_indexed_size(commit: &CommitSummary, keys: &[u64]) -> usize {
-    BYTES_PER_COMMIT + BYTES_PER_KEY * (keys.len() + 1) + 2 * BYTES_PER_OID * commit.landed_sources.len()
-}
-
 #[derive(Default)]
 struct CommitSet {
     /// For each commit, the oldest generation that has commits of the branch that it does not reach. It is 0 if the cache
@@ -99,8 +97,18 @@ struct CommitSet {
 }
 
 impl CommitSet {
+    /// Returns the memory that the insertion of `commit` adds.
+    fn estimate_growth(&self, commit: &CommitSummary, keys: &[u64]) -> usize {
+        let estimate_key_size =
+            |key| if self.indexes_by_key.contains_key(key) { BYTES_PER_KEY_USE } else { BYTES_PER_KEY };
+        BYTES_PER_COMMIT
+            + keys.iter().chain([&commit.fingerprint]).map(estimate_key_size).sum::<usize>()
+            + 2 * BYTES_PER_OID * commit.landed_sources.len()
+    }
+
     fn insert_commit(&mut self, commit: &CommitSummary, keys: &[u64], generation: u64) {
         if self.generations.insert(commit.oid, generation).is_none() {
+            self.memory_size += self.estimate_growth(commit, keys);
             let has_fingerprint = commit.parents.len() == 1;
             keys.iter()
                 .chain(has_fingerprint.then_some(&commit.fingerprint))
@@ -109,7 +117,6 @@ impl CommitSet {
             for &source in &commit.landed_sources {
                 self.copies_by_source.entry(source).or_default().push(commit.oid);
             }
-            self.memory_size += estimate_indexed_size(commit, keys);
         }
     }
 }
@@ -141,12 +148,18 @@ impl AncestorCache {
         *self.newer.generations.get(oid).or(self.older.generations.get(oid)).unwrap_or(&0)
     }
 
-    fn load_keys(&self, objects: &NewObjects<'_>, commit: &CommitSummary) -> Result<Vec<u64>> {
+    /// Also charges the insertion of `commit` into `set`.
+    fn load_keys(
+        &self,
+        objects: &NewObjects<'_>,
+        commit: &CommitSummary,
+        set: &CommitSet,
+    ) -> Result<Vec<u64>> {
         let keys = match self.batch_keys.get(&commit.oid) {
             Some(keys) => keys.clone(),
             None => list_changed_paths(objects, commit)?.map_or(Vec::new(), |paths| paths.list_index_keys()),
         };
-        objects.reader.charge_bytes(estimate_indexed_size(commit, &keys))?;
+        objects.reader.charge_bytes(set.estimate_growth(commit, &keys))?;
         Ok(keys)
     }
 
@@ -158,7 +171,7 @@ impl AncestorCache {
             }
             let generation =
                 commit.parents.iter().map(|parent| self.get_generation(parent)).fold(0, u64::max);
-            self.newer.insert_commit(commit, &self.load_keys(objects, commit)?, generation);
+            self.newer.insert_commit(commit, &self.load_keys(objects, commit, &self.newer)?, generation);
         }
         Ok(true)
     }
@@ -207,7 +220,7 @@ impl<'a> Ancestors<'a> {
             }
             cache.newer.insert_commit(
                 &summary,
-                &cache.load_keys(objects, &summary)?,
+                &cache.load_keys(objects, &summary, &cache.newer)?,
                 cache.dropped_generation + 2,
             );
         }
@@ -222,7 +235,7 @@ impl<'a> Ancestors<'a> {
 
     /// Adds all of `commits` to the batch, or none.
     pub fn add_commits(&mut self, objects: &NewObjects<'_>, commits: &[CommitSummary]) -> Result<()> {
-        let key_lists = commits.iter().map(|commit| self.cache.load_keys(objects, commit));
+        let key_lists = commits.iter().map(|commit| self.cache.load_keys(objects, commit, &self.added));
         for (commit, keys) in commits.iter().zip(key_lists.collect::<Result<Vec<_>>>()?) {
             self.added.insert_commit(commit, &keys, 0);
             self.cache.batch_keys.insert(commit.oid, keys);
@@ -259,12 +272,13 @@ impl<'a> Ancestors<'a> {
         &mut self,
         objects: &NewObjects<'_>,
         paths: &ChangedPaths,
+        search: LineSearch,
     ) -> Result<Vec<ObjectId>> {
         let candidates = self.list_commits_by_keys(objects, &Vec::from_iter(paths.iterate_search_keys()))?;
         if candidates.is_empty() {
             return Ok(candidates);
         }
-        let (hashes, mut oids) = (paths.compute_line_hashes(objects)?.search_hashes, Vec::new());
+        let (hashes, mut oids) = (paths.compute_line_hashes(objects, search)?.search_hashes, Vec::new());
         for oid in candidates {
             let index_hashes = self.load_line_hashes(objects, oid)?;
             objects.budget.charge_cost(COST_PER_HASH * hashes.len().min(index_hashes.len()))?;
@@ -281,7 +295,10 @@ impl<'a> Ancestors<'a> {
         };
         let initial_cost = objects.budget.get_cost();
         let paths = list_changed_paths(objects, &load_summary(objects, oid)?)?;
-        let hashes = paths.map(|paths| paths.compute_line_hashes(objects)).transpose()?.unwrap_or_default();
+        let hashes = paths
+            .map(|paths| paths.compute_line_hashes(objects, LineSearch::Unique))
+            .transpose()?
+            .unwrap_or_default();
         let size = 2 * BYTES_PER_OID + size_of_val(&hashes.index_hashes[..]);
         objects.reader.charge_bytes(size)?;
         *memory_size += size;
@@ -347,7 +364,8 @@ impl<'a> Ancestors<'a> {
         for &oid in oids.iter().rev().chain([&base]) {
             if !self.contains_commit(&oid) {
                 let (initial_cost, commit) = (objects.budget.get_cost(), load_summary(objects, oid)?);
-                self.cache.older.insert_commit(&commit, &self.cache.load_keys(objects, &commit)?, 0);
+                let keys = self.cache.load_keys(objects, &commit, &self.cache.older)?;
+                self.cache.older.insert_commit(&commit, &keys, 0);
                 objects.budget.record_cached_work(initial_cost);
             }
         }

@@ -10,9 +10,10 @@ use refquorum_types::ObjectId;
 use super::ancestors::{CommitSummary, MAX_RECORDED_COMMIT_COUNT, load_summary};
 use super::budget::COST_PER_ITEM;
 use super::conflicts::Conflicts;
+use super::edit_filter::EditFilter;
 use super::lines::merge_blobs;
 use super::objects::NewObjects;
-use super::patch_hashes::{ChangedPaths, MAX_INDEXED_ENTRY_COUNT, MAX_SEARCHED_ENTRY_COUNT};
+use super::patch_hashes::{ChangedPaths, LineSearch, MAX_INDEXED_ENTRY_COUNT, MAX_SEARCHED_ENTRY_COUNT};
 use super::renames::{Destination, RenameSearch};
 use super::tree_edits::{Version, find_version, is_regular_file, visit_common_files};
 use super::trees::{merge_trees, merge_values};
@@ -36,6 +37,8 @@ pub(super) struct SourceHistory {
     fork_points: OidMap<ObjectId>,
     /// A fork point, and the stored commits of the branch that it does not reach.
     last_range: Option<(ObjectId, OidSet)>,
+    /// For a commit of the branch, the search from its tree to that of its parent. Its memory stays charged.
+    pub origin_searches: OidMap<RenameSearch>,
 }
 
 impl BatchBuilder<'_> {
@@ -170,30 +173,49 @@ impl BatchBuilder<'_> {
         Ok(matches)
     }
 
-    /// Lists the candidates for a copy of the stored `commit` that have made the edit of `patch` in some file.
+    /// Lists the candidates for a copy of the stored `commit` that have made the edit of `patch` in some file, or have
+    /// created a file that it edits.
     pub(super) fn list_similar_commits(
         &mut self,
         history: &mut SourceHistory,
         commit: ObjectId,
         patch: Patch,
     ) -> Result<Vec<(ObjectId, Patch)>> {
-        let (mut similar_commits, paths) =
-            (Vec::new(), ChangedPaths::compare_trees(&self.objects, patch, MAX_SEARCHED_ENTRY_COUNT)?);
-        for oid in self.ancestors.list_similar_commits(&self.objects, &paths)? {
-            if !self.is_candidate(history, commit, oid)? {
-                continue;
+        let paths = ChangedPaths::compare_trees(&self.objects, patch, MAX_SEARCHED_ENTRY_COUNT)?;
+        let (mut similar_commits, mut filter, mut compared_oids) =
+            (Vec::new(), EditFilter::default(), OidSet::default());
+        let (memory_size, mut has_partial_edit) = (self.objects.budget.get_memory_size(), false);
+        for search in [LineSearch::Unique, LineSearch::Exhaustive] {
+            for oid in self.ancestors.list_similar_commits(&self.objects, &paths, search)? {
+                if !compared_oids.insert(oid) || !self.is_candidate(history, commit, oid)? {
+                    continue;
+                }
+                let (objects, earlier_patch, mut is_similar) = (&self.objects, self.load_patch(oid)?, false);
+                // The visit costs as much as its first patch has entries.
+                let patch_index = usize::from(paths.count_entries() > MAX_INDEXED_ENTRY_COUNT);
+                let mut patches = [earlier_patch; 2];
+                patches[patch_index] = patch;
+                visit_common_files(objects, patches, &mut |_, edits| {
+                    let (earlier, edit) = (edits[1 - patch_index], edits[patch_index]);
+                    is_similar |= may_be_rename(earlier, edit);
+                    if !is_similar {
+                        let has_pairs = filter.has_new_pairs(objects, earlier[1], edit)?;
+                        is_similar = has_pairs != Some(false) && adds_edit(objects, earlier, edit)?;
+                        has_partial_edit = has_partial_edit
+                            || !is_similar
+                                && has_pairs == Some(true)
+                                && test_edit(objects, earlier[1], edit)? != Some(true);
+                    }
+                    Ok(())
+                })?;
+                similar_commits.extend(is_similar.then_some((oid, earlier_patch)));
             }
-            let (objects, earlier_patch, mut has_edit) = (&self.objects, self.load_patch(oid)?, false);
-            // The visit costs as much as its first patch has entries.
-            let patch_index = usize::from(paths.count_entries() > MAX_INDEXED_ENTRY_COUNT);
-            let mut patches = [earlier_patch; 2];
-            patches[patch_index] = patch;
-            visit_common_files(objects, patches, &mut |_, edits| {
-                has_edit = has_edit || adds_edit(objects, edits[1 - patch_index], edits[patch_index])?;
-                Ok(())
-            })?;
-            similar_commits.extend(has_edit.then_some((oid, earlier_patch)));
+            // A later commit may have completed such an edit with lines that the file has elsewhere.
+            if !has_partial_edit {
+                break;
+            }
         }
+        self.objects.budget.restore_memory_size(memory_size);
         Ok(similar_commits)
     }
 
@@ -239,25 +261,6 @@ impl BatchBuilder<'_> {
             Ok(())
         })?;
         conflicts.check_empty()
-    }
-
-    /// Fails if `result`, which applies `patch` across a rename, repeats an edit that the branch has made at the new path.
-    pub(super) fn check_renamed_edits(
-        &mut self,
-        history: &mut SourceHistory,
-        commit: ObjectId,
-        patch: Patch,
-        result: Patch,
-    ) -> MergeResult<()> {
-        let list_keys = |patch| {
-            ChangedPaths::compare_trees(&self.objects, patch, MAX_SEARCHED_ENTRY_COUNT)
-                .map(|paths| paths.list_index_keys())
-        };
-        if patch == result || list_keys(patch)? == list_keys(result)? {
-            return Ok(());
-        }
-        let similar_commits = self.list_similar_commits(history, commit, result)?;
-        self.check_repeated_edits(result, result, &similar_commits)
     }
 
     /// Fails if `result` makes an edit of one of `copies` again, which none of `new_patches` does.
@@ -326,34 +329,6 @@ impl BatchBuilder<'_> {
         Ok(None)
     }
 
-    /// Fails if `result` adds the edit of `patch` to a file to which one of `commits` has added it before, unless the tip
-    /// still has it. An earlier commit of the source has undone it then, and not the branch.
-    pub(super) fn check_repeated_edits(
-        &self,
-        patch: Patch,
-        result: Patch,
-        commits: &[(ObjectId, Patch)],
-    ) -> MergeResult<()> {
-        let (objects, mut conflicts) = (&self.objects, Conflicts::default());
-        let tip_tree = objects.find_root_tree(&self.tip)?;
-        for (_, earlier_patch) in commits {
-            visit_common_files(
-                objects,
-                [*earlier_patch, patch, result],
-                &mut |path, [earlier, edit, result]| {
-                    if adds_edit(objects, earlier, edit)?
-                        && adds_edit(objects, result, edit)?
-                        && test_edit(objects, find_version(objects, tip_tree, path)?, edit)? != Some(true)
-                    {
-                        conflicts.add_path(path);
-                    }
-                    Ok(())
-                },
-            )?;
-        }
-        conflicts.check_empty()
-    }
-
     /// Fails with a conflict in the files that differ between `trees`.
     pub(super) fn check_equal_trees(&self, trees: [ObjectId; 2]) -> MergeResult<()> {
         let mut conflicts = Conflicts::default();
@@ -365,25 +340,55 @@ impl BatchBuilder<'_> {
     }
 }
 
-fn adds_edit(objects: &NewObjects<'_>, [old, new]: [Version; 2], edit: [Version; 2]) -> Result<bool> {
-    Ok(test_edit(objects, new, edit)? == Some(true) && test_edit(objects, old, edit)? != Some(true))
+/// Returns whether `earlier` creates a file that `edit` modifies.
+pub(super) fn may_be_rename(earlier: [Version; 2], edit: [Version; 2]) -> bool {
+    earlier[0].is_none() && edit.iter().all(Option::is_some)
 }
 
-/// Returns whether the edit from `old` to `new` leaves `version` unchanged, or `None` if it conflicts with `version`.
-fn test_edit(objects: &NewObjects<'_>, version: Version, [old, new]: [Version; 2]) -> Result<Option<bool>> {
+/// Returns whether the change from `old` to `new` includes `edit`.
+pub(super) fn adds_edit(
+    objects: &NewObjects<'_>,
+    [old, new]: [Version; 2],
+    edit: [Version; 2],
+) -> Result<bool> {
+    Ok(match test_edit(objects, new, edit)? {
+        Some(true) => test_edit(objects, old, edit)? != Some(true),
+        // A diff can align repeated lines so that `edit` applies to its own result again.
+        _ => old != new && compare_merge(objects, [old, new], edit)? == Some(true),
+    })
+}
+
+/// Returns whether `edit` leaves `version` unchanged, or `None` if it conflicts with `version`.
+pub(super) fn test_edit(
+    objects: &NewObjects<'_>,
+    version: Version,
+    edit: [Version; 2],
+) -> Result<Option<bool>> {
+    compare_merge(objects, [version; 2], edit)
+}
+
+/// Returns whether the edit from `old` to `new` turns `version` into `expected`, or `None` if it conflicts with `version`.
+fn compare_merge(
+    objects: &NewObjects<'_>,
+    [version, expected]: [Version; 2],
+    [old, new]: [Version; 2],
+) -> Result<Option<bool>> {
     objects.budget.charge_cost(COST_PER_ITEM)?;
-    let [Some(base), Some(ours), Some(theirs)] =
-        [old, version, new].map(|version| version.filter(is_regular_file))
+    let [Some(base), Some(ours), Some(theirs), Some(expected)] =
+        [old, version, new, expected].map(|version| version.filter(is_regular_file))
     else {
-        return Ok([old, new].contains(&version).then_some(version == new));
+        return Ok([old, new].contains(&version).then_some(expected == new));
     };
     let oids = [base.1, ours.1, theirs.1];
     let has_content = match merge_values(oids) {
-        Some(oid) => oid == ours.1,
+        Some(oid) => oid == expected.1,
         None => match merge_blobs(objects, oids)? {
-            Some(text) => objects.load_data(&ours.1, ObjectKind::Blob)? == text,
+            Some(text) => {
+                objects.find_size(&expected.1)? == text.len() as u64
+                    && objects.load_data(&expected.1, ObjectKind::Blob)? == text
+            }
             None => return Ok(None),
         },
     };
-    Ok(Some(has_content && merge_values([base.0, ours.0, theirs.0]) == Some(ours.0)))
+    Ok(Some(has_content && merge_values([base.0, ours.0, theirs.0]) == Some(expected.0)))
 }

@@ -5,11 +5,13 @@ mod ancestors;
 mod attributes;
 mod budget;
 mod conflicts;
+mod edit_filter;
 mod landed;
 mod lines;
 mod objects;
 mod patch_hashes;
 mod renames;
+mod repeated_edits;
 mod tree_edits;
 mod trees;
 
@@ -255,7 +257,7 @@ impl<'a> BatchBuilder<'a> {
         }
         let patch = [self.objects.find_root_tree(&commit.parents[0])?, commit.tree];
         let similar_commits = self.list_similar_commits(history, commit.oid, patch)?;
-        // The author line and the message also find a copy with other paths or another alignment of its lines.
+        // The author line and the message also find a copy with other paths.
         let mut candidates =
             if patch[0] == patch[1] { Vec::new() } else { self.list_fingerprint_matches(history, commit)? };
         candidates.extend(&similar_commits);
@@ -268,7 +270,7 @@ impl<'a> BatchBuilder<'a> {
             }
             (Err(error), _) => Err(error),
             (Ok(tree), None) => {
-                self.check_repeated_edits(patch, [tip_tree, tree], &similar_commits)?;
+                self.check_repeated_edits(history, (commit.oid, patch), [tip_tree, tree], similar_commits)?;
                 self.check_renamed_edits(history, commit.oid, patch, [tip_tree, tree])?;
                 // Git drops a commit that becomes empty, and keeps one that was empty.
                 Ok((tree != tip_tree || patch[0] == patch[1]).then_some(tree))
@@ -352,7 +354,7 @@ impl<'a> BatchBuilder<'a> {
         patches.dedup();
         for patch in patches {
             let similar_commits = self.list_similar_commits(history, source.oid, patch)?;
-            self.check_repeated_edits(patch, result, &similar_commits)?;
+            self.check_repeated_edits(history, (source.oid, patch), result, similar_commits)?;
             self.check_omitted_edits(patch, [base_tree, source.tree, merged_tree])?;
         }
         Ok(())

@@ -32,6 +32,15 @@ pub(super) struct LineHashes {
     pub search_hashes: Vec<u32>,
 }
 
+/// Selects the `search_hashes` of a text file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum LineSearch {
+    /// The lines and the pairs of lines that one version lacks, if there are any, because many edits share a line such as `}`.
+    Unique,
+    /// All pairs whose counts differ.
+    Exhaustive,
+}
+
 impl ChangedPaths {
     /// A directory whose changed entries would exceed `max_entry_count` counts as replaced.
     pub fn compare_trees(
@@ -86,7 +95,7 @@ impl ChangedPaths {
     }
 
     /// The hash of a path stands for any change of it, and its complement for a change without line hashes.
-    pub fn compute_line_hashes(&self, objects: &NewObjects<'_>) -> Result<LineHashes> {
+    pub fn compute_line_hashes(&self, objects: &NewObjects<'_>, search: LineSearch) -> Result<LineHashes> {
         let (mut hashes, initial_cost, mut line_hash_count) =
             (LineHashes::default(), objects.budget.get_cost(), 0);
         let directories = self.directories.iter().map(|hash| (*hash, None));
@@ -96,7 +105,7 @@ impl ChangedPaths {
             let has_budget = objects.budget.get_cost() - initial_cost <= MAX_COMPARISON_COST;
             let file_hashes = match versions {
                 None => Some(LineHashes::default()),
-                Some(versions) if has_budget => compute_file_hashes(objects, path_hash, versions)?,
+                Some(versions) if has_budget => compute_file_hashes(objects, path_hash, versions, search)?,
                 Some(_) => None,
             };
             hashes.index_hashes.push(path_hash as u32);
@@ -122,12 +131,11 @@ impl ChangedPaths {
 }
 
 /// Hashes the lines and the pairs of consecutive lines whose counts differ between two versions of a text file.
-///
-/// Many edits share a line such as `}`, so the search uses only the lines that one version lacks, if there are any.
 fn compute_file_hashes(
     objects: &NewObjects<'_>,
     path_hash: u64,
     versions: [Version; 2],
+    search: LineSearch,
 ) -> Result<Option<LineHashes>> {
     let [Some(old), Some(new)] = versions.map(|version| version.filter(is_regular_file)) else {
         return Ok(None);
@@ -148,9 +156,13 @@ fn compute_file_hashes(
     };
     let index_hashes = Vec::from_iter(line_counts.iter().chain(&pair_counts).filter_map(encode_change));
     let unique_hashes = Vec::from_iter(
-        line_counts.iter().filter(|(_, counts)| counts.contains(&0)).filter_map(encode_change),
+        line_counts
+            .iter()
+            .chain(&pair_counts)
+            .filter(|(_, counts)| counts.contains(&0))
+            .filter_map(encode_change),
     );
-    let search_hashes = match unique_hashes.is_empty() {
+    let search_hashes = match search == LineSearch::Exhaustive || unique_hashes.is_empty() {
         true => pair_counts.iter().filter_map(encode_change).collect(),
         false => unique_hashes,
     };

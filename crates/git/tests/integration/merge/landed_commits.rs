@@ -256,8 +256,9 @@ fn skips_a_copy_without_a_record_whose_lines_align_differently() {
     assert_eq!(read_file(&repository, tip, "file").unwrap(), text);
 }
 
-#[test]
-fn restores_no_reverted_commit_through_a_cherry_pick_of_it() {
+/// Lands a commit with the message `Add`, and `other_count` unrelated ones. A diff aligns its cherry-pick differently.
+/// The landed commit also appends `suffix` to the file, which the cherry-pick does not.
+fn check_cherry_pick(cherry_pick_message: &'static str, other_count: usize, suffix: &str) {
     let build_text = |numbers: &[u32]| -> String {
         let build_item = |number: &u32| match number {
             12 | 20 => format!("#[test]\nfn t{number}() {{\n    init();\n}}\n\n"),
@@ -272,14 +273,40 @@ fn restores_no_reverted_commit_through_a_cherry_pick_of_it() {
     };
     let base = repository.commit_files(None, &[("file", &build_text(&[18, 12]))]).0;
     let tip = commit_items(base, "Clean up", &[12]);
-    let (original, cherry_pick) =
-        (commit_items(tip, "Add", &[12, 20]), commit_items(base, "Add", &[18, 12, 20]));
+    let landed_text = build_text(&[12, 20]) + suffix;
+    let original = commit_edits(&repository, tip, "Add", &[("file", Some(&landed_text))]);
+    let cherry_pick = commit_items(base, cherry_pick_message, &[18, 12, 20]);
     let tip =
         land_change(&repository, commit_file(&repository, tip, "other", "text"), original, Rebase).unwrap();
+    let tip = (0..other_count).fold(tip, |parent, index| {
+        commit_edits(&repository, parent, "Add", &[("other", Some(&index.to_string()))])
+    });
     let source = commit_file(&repository, cherry_pick, "next", "text");
     let result = land_change(&repository, tip, source, Rebase).unwrap();
-    assert_eq!(read_file(&repository, result, "file").unwrap(), build_text(&[12, 20]));
+    assert_eq!(read_file(&repository, result, "file").unwrap(), landed_text, "the edit is applied twice");
     assert_conflict(land_change(&repository, commit_items(tip, "Revert", &[12]), source, Rebase));
+}
+
+#[test]
+fn restores_no_reverted_commit_through_a_cherry_pick_of_it() {
+    check_cherry_pick("Add", 0, "");
+}
+
+#[test]
+fn recognizes_a_cherry_pick_among_many_commits_with_its_author_and_message() {
+    check_cherry_pick("Add", 20, "");
+}
+
+#[test]
+fn recognizes_a_cherry_pick_with_another_message() {
+    check_cherry_pick("Add again", 0, "");
+}
+
+/// Shows the open bug B974.
+#[test]
+#[should_panic(expected = "the edit is applied twice")]
+fn recognizes_a_cherry_pick_of_a_part_of_a_commit() {
+    check_cherry_pick("Add", 0, "suffix\n");
 }
 
 #[test]
@@ -398,4 +425,151 @@ fn takes_a_rename_for_an_earlier_edit_only_if_it_has_changed_the_file() {
     let tip = commit_file(&repository, rename_file(base, &text), "renamed", &longer_text);
     let result = land_change(&repository, tip, commit_file(&repository, base, "file", &text), Rebase);
     assert!(matches!(result, Err(MergeError::Conflict(_))), "result={result:?}");
+}
+
+fn build_numbered_text() -> String {
+    String::from_iter((0..20).map(|index| format!("line {index}\n")))
+}
+
+fn commit_rename(repository: &Repository, parent: ObjectId, old_path: &str, new_path: &str) -> ObjectId {
+    let text = read_file(repository, parent, old_path).unwrap();
+    commit_edits(repository, parent, "Rename", &[(old_path, None), (new_path, Some(&text))])
+}
+
+#[test]
+fn applies_the_revert_of_a_commit_that_has_landed_across_renames() {
+    let (repository, text) = (Repository::new(SHA1), build_numbered_text());
+    let base = repository.commit_files(None, &[("file", &text)]).0;
+    let first = commit_edits(&repository, base, "Add", &[("file", Some(&format!("debug\n{text}")))]);
+    let second = commit_edits(&repository, first, "Remove", &[("file", Some(&text))]);
+    for paths in [&["file", "renamed"][..], &["file", "a/b", "c", "renamed"]] {
+        for landing_index in 0..paths.len() - 1 {
+            let mut tip = base;
+            for (index, [old_path, new_path]) in paths.array_windows().enumerate() {
+                tip = commit_rename(&repository, tip, old_path, new_path);
+                if index == landing_index {
+                    tip = land_change(&repository, tip, first, Rebase).unwrap();
+                }
+            }
+            let tip = land_change(&repository, tip, second, Rebase).unwrap();
+            assert_eq!(read_file(&repository, tip, "renamed").unwrap(), text);
+        }
+    }
+}
+
+#[test]
+fn rejects_an_edit_that_the_branch_has_made_and_undone_under_any_name_of_its_file() {
+    let (repository, text) = (Repository::new(SHA1), build_numbered_text());
+    let (base, edited_text) = (repository.commit_files(None, &[("file", &text)]).0, format!("debug\n{text}"));
+    let source = commit_edits(&repository, base, "Edit", &[("file", Some(&edited_text))]);
+    for paths in [["file", "a/b", "c", "renamed"], ["file", "a/b", "c", "file"]] {
+        for (edit_index, revert_index) in (0..4).flat_map(|start| (start..4).map(move |end| (start, end))) {
+            let mut tip = base;
+            for (index, path) in paths.into_iter().enumerate() {
+                if index > 0 {
+                    tip = commit_rename(&repository, tip, paths[index - 1], path);
+                }
+                if index == edit_index {
+                    let edits = [(path, Some(&edited_text[..])), ("notes", Some("text"))];
+                    tip = commit_edits(&repository, tip, "A larger commit", &edits);
+                }
+                if index == revert_index {
+                    tip = commit_file(&repository, tip, path, &text);
+                }
+            }
+            for method in [Rebase, Squash, Merge] {
+                let result = land_change(&repository, tip, source, method);
+                assert!(
+                    matches!(&result, Err(MergeError::Conflict(actual)) if *actual == [paths[3].as_bytes()]),
+                    "edit_index={edit_index}, revert_index={revert_index}, method={method:?}, result={result:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn rejects_an_edit_that_the_branch_has_undone_before_a_rename_in_two_commits() {
+    let (repository, base, tip) = create_branch();
+    let tip =
+        ["A\nb\nC\n", "a\nb\nc\n"].iter().fold(tip, |tip, text| commit_file(&repository, tip, "file", text));
+    let tip = commit_file(&repository, tip, "renamed", "a\nb\nc\n");
+    let tip = commit_edits(&repository, tip, "Delete", &[("file", None)]);
+    let result = land_change(&repository, tip, commit_file(&repository, base, "file", "A\nb\nc\n"), Rebase);
+    assert!(
+        matches!(&result, Err(MergeError::Conflict(paths)) if *paths == [b"renamed"]),
+        "result={result:?}"
+    );
+}
+
+/// Shows the open bug B974.
+#[test]
+#[should_panic(expected = "result=Ok")]
+fn rejects_an_undone_edit_of_a_file_that_the_source_renames() {
+    let (repository, base, tip) = create_branch();
+    let tip =
+        ["A\nb\nc\n", "a\nb\nc\n"].iter().fold(tip, |tip, text| commit_file(&repository, tip, "file", text));
+    let source = commit_rename(&repository, base, "file", "renamed");
+    let source = commit_edits(&repository, source, "Edit", &[("renamed", Some("A\nb\nc\n"))]);
+    let result = land_change(&repository, tip, source, Rebase);
+    assert!(matches!(result, Err(MergeError::Conflict(_))), "result={result:?}");
+}
+
+/// Shows the open bug B974.
+#[test]
+#[should_panic(expected = "result=Ok")]
+fn rejects_an_edit_undone_under_an_intermediate_name_before_a_rename_in_two_commits() {
+    let (repository, base, tip) = create_branch();
+    let tip = commit_rename(&repository, tip, "file", "intermediate");
+    let edits = [("intermediate", "A\nb\nC\n"), ("intermediate", "a\nb\nc\n"), ("file", "a\nb\nc\n")];
+    let tip = edits.iter().fold(tip, |tip, (path, text)| commit_file(&repository, tip, path, text));
+    let tip = commit_edits(&repository, tip, "Delete", &[("intermediate", None)]);
+    assert_conflict(land_change(
+        &repository,
+        tip,
+        commit_file(&repository, base, "file", "A\nb\nc\n"),
+        Rebase,
+    ));
+}
+
+/// Shows the open bug B974.
+#[test]
+#[should_panic(expected = "result=Ok")]
+fn rejects_an_undone_edit_that_only_a_merge_commit_has_made() {
+    let (repository, base, tip) = create_branch();
+    let parents = [tip, commit_file(&repository, base, "side", "text")];
+    let tip = commit_merge(&repository, parents, commit_file(&repository, tip, "file", "A\nb\nc\n"));
+    let tip = commit_file(&repository, tip, "file", "a\nb\nc\n");
+    assert_conflict(land_change(
+        &repository,
+        tip,
+        commit_file(&repository, base, "file", "A\nb\nc\n"),
+        Rebase,
+    ));
+}
+
+#[test]
+fn rejects_an_undone_edit_whose_last_part_has_added_only_common_lines() {
+    let (repository, text) = (Repository::new(SHA1), "a\n}\n}\nb\nc\nd\n");
+    let base = repository.commit_files(None, &[("file", text)]).0;
+    // In the second case, the file also has each pair of consecutive lines that the last part adds.
+    for edited_text in ["a\n}\n}\nb\n}\nc\nd\nnew\n", "a\n}\n}\n}\nb\nc\nd\nnew\n"] {
+        let texts = ["a\n}\n}\nb\nc\nd\nnew\n", edited_text, text];
+        let tip = texts.iter().fold(base, |parent, text| commit_file(&repository, parent, "file", text));
+        let source = commit_edits(&repository, base, "Edit", &[("file", Some(edited_text))]);
+        for method in [Rebase, Squash, Merge] {
+            assert_conflict(land_change(&repository, tip, source, method));
+        }
+    }
+}
+
+#[test]
+fn applies_a_cherry_pick_of_an_edit_that_a_squash_has_never_brought_to_the_branch() {
+    let (repository, base, tip) = create_branch();
+    let first = commit_file(&repository, base, "file", "A\nb\nc\n");
+    let cherry_pick = commit_file(&repository, tip, "file", "A\nb\nc\n");
+    let tip =
+        land_change(&repository, tip, commit_file(&repository, first, "file", "a\nb\nC\n"), Squash).unwrap();
+    let tip = land_change(&repository, tip, cherry_pick, Rebase).unwrap();
+    assert_eq!(read_file(&repository, tip, "file").unwrap(), "A\nb\nC\n");
 }

@@ -243,8 +243,8 @@ fn bounds_the_indexed_size_of_a_commit_with_many_paths() {
     apply_sources(&repository, 32 << 20, tip, &sources).unwrap();
 }
 
-#[test]
-fn rebases_a_large_edit_of_a_file_that_the_branch_has_changed_often() {
+/// Rebases an edit of 400 lines across 300 commits that each replace `replaced_line_count` other lines of its file.
+fn check_large_edit(replaced_line_count: usize) {
     let repository = Repository::new(SHA1);
     let commit_lines = |parents: &[ObjectId], lines: &[String], message: &str| {
         let entries = [("file".into(), store_file(&repository, &lines.concat()))];
@@ -255,10 +255,60 @@ fn rebases_a_large_edit_of_a_file_that_the_branch_has_changed_often() {
     (0..400).for_each(|index| source_lines[5 * index] = format!("source {index}\n"));
     let source = commit_lines(&[base], &source_lines, "source");
     let tip = (0..300).fold(base, |parent, index| {
-        lines[12_000 + index] = format!("branch {index}\n");
+        for offset in 0..replaced_line_count {
+            lines[12_000 + index + offset] = format!("branch {index}.{offset}\n");
+        }
         commit_lines(&[parent], &lines, "branch")
     });
     let text =
         read_file(&repository, land_change(&repository, tip, source, Rebase).unwrap(), "file").unwrap();
-    assert_eq!([text.matches("source").count(), text.matches("branch").count()], [400, 300]);
+    assert_eq!(
+        [text.matches("source").count(), text.matches("branch").count()],
+        [400, 299 + replaced_line_count]
+    );
+}
+
+#[test]
+fn rebases_a_large_edit_of_a_file_that_the_branch_has_changed_often() {
+    check_large_edit(1);
+}
+
+#[test]
+fn rebases_a_large_edit_across_commits_whose_lines_exceed_the_index() {
+    check_large_edit(300);
+}
+
+#[test]
+fn charges_an_indexed_path_once_for_all_commits_that_change_it() {
+    let repository = Repository::new(SHA1);
+    let roots = ["0", "1"].map(|text| {
+        let file = store_file(&repository, text);
+        store_directory(&repository, (0..28).map(|index| (format!("{index}"), file)))
+    });
+    let base = store_commit(&repository, roots[0], &[], "Base");
+    let tip = (1..=20_000)
+        .fold(base, |parent, index| store_commit(&repository, roots[index % 2], &[parent], "Edit"));
+    let source = repository.commit_files(Some(base), &[("notes", "text")]).0;
+    apply_sources(&repository, 32 << 20, tip, &[source]).unwrap();
+}
+
+#[test]
+fn rebases_many_commits_across_the_move_of_a_large_directory() {
+    let repository = Repository::new(SHA1);
+    let store_root = |name: &str, edited_count: usize| {
+        let directories = (0..60).map(|directory| {
+            let files = (100 * directory..100 * directory + 100).map(|index| {
+                (format!("{index}"), store_file(&repository, &format!("{index} {}\n", index < edited_count)))
+            });
+            (format!("{directory}"), store_directory(&repository, files))
+        });
+        store_directory(&repository, [(name.into(), store_directory(&repository, directories))])
+    };
+    let base = store_commit(&repository, store_root("old", 0), &[], "Base");
+    let tip = store_commit(&repository, store_root("new", 0), &[base], "Move");
+    let source = (0..90).fold(base, |parent, index| {
+        repository.commit_files(Some(parent), &[(&format!("old/0/{index}"), &format!("{index} true\n"))]).0
+    });
+    let oid = land_change(&repository, tip, source, Rebase).unwrap();
+    assert_eq!(read_tree(&repository, &oid), store_root("new", 90).1);
 }
