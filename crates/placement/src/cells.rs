@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use refquorum_types::{GroupId, NodeId};
 
 use crate::ClusterMap;
+use crate::load::MAX_SHARE_PERCENT;
 use crate::site::SiteSummary;
 
 const NODES_PER_CELL: usize = 20;
@@ -81,8 +82,6 @@ impl ClusterMap {
         node_cells: &mut BTreeMap<NodeId, u32>,
     ) {
         let get_weight = |node: usize| u64::from(self.nodes[node].weight);
-        // A node that changes its cell replaces all its data, so one missing node causes no change.
-        let tolerance = if cell_count == self.cell_count { 2 } else { 1 };
         loop {
             let get_cell = |node: usize| node_cells.get(&self.nodes[node].id).map(|cell| *cell as usize);
             let assigned_nodes = nodes.iter().filter_map(|&node| Some((node, get_cell(node)?)));
@@ -90,6 +89,11 @@ impl ClusterMap {
             assigned_nodes.clone().for_each(|(node, cell)| weights[cell] += get_weight(node));
             let destination =
                 (0..weights.len()).min_by_key(|cell| weights[*cell]).expect("cell_count is not 0");
+            // A node that changes its cell replaces all its data, so a small difference is tolerated while the lightest
+            // cell can hold its seats within the limit of each node's share.
+            let has_capacity = u128::from(weights[destination]) * u128::from(cell_count) * MAX_SHARE_PERCENT
+                >= u128::from(weights.iter().sum::<u64>()) * 100;
+            let tolerance = if cell_count == self.cell_count && has_capacity { 2 } else { 1 };
             let new_node = (nodes.iter().copied().filter(|node| get_cell(*node).is_none()))
                 .min_by_key(|node| Reverse(get_weight(*node)));
             let surplus_node = assigned_nodes

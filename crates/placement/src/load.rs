@@ -9,7 +9,7 @@ use crate::apportionment::apportion_seats;
 use crate::site::SiteSummary;
 
 /// The limit of a node's seats, relative to its share of its site by weight.
-const MAX_SHARE_PERCENT: u128 = 125;
+pub(crate) const MAX_SHARE_PERCENT: u128 = 125;
 
 /// The counts of one node, including the moves planned so far.
 #[derive(Clone, Default)]

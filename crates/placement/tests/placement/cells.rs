@@ -104,3 +104,15 @@ fn cells_converge_under_random_edits() {
         assert_eq!(settle_map(map).advance_cells(), None, "seed={seed}");
     }
 }
+
+/// B518
+#[test]
+fn restores_the_cells_if_a_node_is_added_before_the_replacement_of_another() {
+    let initial =
+        ClusterMap::create_initial(describe_nodes(&[14, 14, 8]), 128).unwrap().create_initial_cells();
+    for failed_node in (0..8).map(|index| get_node_id(2, index)) {
+        let map = settle_map(initial.add_node(describe_node(2, 99, 100), 1).unwrap());
+        let map = settle_map(settle_map(map.replace_node(failed_node).unwrap()));
+        assert_eq!(count_seats_outside_cells(&map), 0, "failed_node={failed_node}");
+    }
+}
