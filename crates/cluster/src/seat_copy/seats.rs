@@ -7,8 +7,8 @@ use foldhash::HashMap;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use refquorum_membership::{Occupancy, SeatTask, View};
-use refquorum_placement::ClusterMap;
-use refquorum_types::{ClusterVersion, GroupId, NodeId};
+use refquorum_placement::{ClusterMap, NodeState};
+use refquorum_types::{ClusterVersion, GroupId, NodeId, SEAT_COUNT};
 use tokio::time::Instant;
 
 use crate::data_directory::list_quarantine_directories;
@@ -31,7 +31,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_FREE_SPACE_DIVISOR: u64 = 4;
 pub(super) const SEAT_COPY_JOB: JobSpec = JobSpec::new("seat_copy");
 
-/// Tracks since when this node has retained data and has fewer seats than its target. Those seats can return to it.
+/// Tracks since when this node has retained data and has fewer seats than its target or its dedications. Those seats can return to it.
 #[derive(Default)]
 struct SeatDeficit {
     map_version: u64,
@@ -43,10 +43,26 @@ impl SeatDeficit {
         // At version 6 the rebalancer does not ask for retained groups.
         let map = view.state.map.as_ref().filter(|map| map.cluster_version >= ClusterVersion::V7)?;
         if std::mem::replace(&mut self.map_version, map.version) != map.version {
-            let has_deficit = view.iterate_retained_groups().next().is_some() && map.is_below_target(node);
+            let has_deficit = view.iterate_retained_groups().any(|group| is_dedicated_to(map, group, node))
+                || (view.iterate_retained_groups().next().is_some() && map.is_below_target(node));
             self.started_at = has_deficit.then(|| self.started_at.unwrap_or_else(Instant::now));
         }
         self.started_at.map(|time| time.elapsed())
+    }
+}
+
+/// Returns whether `node` is active, and reserved for `group`.
+fn is_dedicated_to(map: &ClusterMap, group: GroupId, node: NodeId) -> bool {
+    map.dedicated_groups.get(&group).is_some_and(|nodes| nodes.contains(&node))
+        && map.get_node(node).is_some_and(|node| node.state == NodeState::Active)
+}
+
+/// Returns whether the planner may give `node` a seat of `group` without a repair.
+fn can_receive_seat(map: &ClusterMap, group: GroupId, node: NodeId) -> bool {
+    let is_dedicated = |(id, nodes): (&GroupId, &[NodeId; SEAT_COUNT])| *id == group || nodes.contains(&node);
+    match map.dedicated_groups.iter().any(is_dedicated) {
+        true => is_dedicated_to(map, group, node),
+        false => map.get_group_cell(group) == map.get_node_cell(node),
     }
 }
 
@@ -128,12 +144,10 @@ impl MembershipDriver {
         view.select_task(&*self.context, group).filter(|task| match task {
             SeatTask::Copy(task) => self.select_sources(task).is_some(),
             SeatTask::Removal => {
-                let is_in_cell = |map: &Arc<ClusterMap>| {
-                    map.get_group_cell(group) == map.get_node_cell(self.context.node_id)
-                };
+                let can_return = |map: &Arc<ClusterMap>| can_receive_seat(map, group, self.context.node_id);
                 !(may_regain_seats
                     && !self.context.membership.requested_removals.lock().contains(&group)
-                    && view.state.map.as_ref().is_some_and(is_in_cell)
+                    && view.state.map.as_ref().is_some_and(can_return)
                     && view.state.get_mergeable_occupancy(group).is_some_and(Occupancy::is_intact))
             }
         })

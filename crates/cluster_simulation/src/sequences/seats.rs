@@ -249,6 +249,44 @@ fn returning_node_regains_its_seats_without_copying_objects() {
     });
 }
 
+/// B517
+#[test]
+fn returning_dedicated_node_regains_its_seat_without_copying_objects() {
+    run_sequence(&SECOND_NODE_SET, 2, async |simulation| {
+        let repository = simulation.create_repository_in_group("dedicated", 1).await;
+        simulation.push_commit("west-1", &repository, false).await?;
+        let names = simulation.list_replica_names(&repository).await;
+        let (returning_name, observer) = (names[0], names[1]);
+        let dedicate = run_command(simulation.get_machine(observer), async move |cluster| {
+            let id = cluster
+                .repositories
+                .find_repository(&RepositoryName::parse_str(&repository).unwrap())
+                .await?;
+            let names = Vec::from_iter(names.iter().map(ToString::to_string));
+            cluster.membership.dedicate_group(Credential::for_node(), id.group, Some(&names)).await
+        });
+        dedicate.await.unwrap();
+        sleep(REACTION_TIME).await;
+        simulation.get_machine(returning_name).kill_process();
+        sleep(REACTION_TIME).await;
+        let declare = run_command(simulation.get_machine(observer), async move |cluster| {
+            cluster.membership.declare_node_lost(Credential::for_node(), returning_name, false).await
+        });
+        declare.await.unwrap();
+        simulation.change_node_through(observer, returning_name, NodeCommand::Replace).await;
+        let has_seat_count = |count| {
+            move |status: &ClusterStatus| {
+                status.is_settled && find_node(status, returning_name).seat_count == count
+            }
+        };
+        simulation.wait_for_status(observer, "the seat has moved", has_seat_count(0)).await?;
+        simulation.start_nodes(&[returning_name]);
+        let status = simulation.wait_for_status(observer, "the seat has returned", has_seat_count(1)).await?;
+        assert_eq!(find_node(&status, returning_name).report.as_ref().unwrap().copied_bytes, 0);
+        Ok(())
+    });
+}
+
 async fn list_routes(simulation: &Simulation) -> Vec<Vec<String>> {
     let list =
         run_command(simulation.get_machine("west-1"), async |cluster| cluster.membership.list_routes());
