@@ -23,8 +23,6 @@ use crate::object_transfer::disk_space::is_storage_full;
 use crate::rpc::{Rpc, RpcResult, Service};
 
 const MAX_BATCH_LENGTH: usize = 512;
-/// With more failures in one group, the cause is not in the repositories.
-const MAX_MISSING_REPOSITORY_COUNT: usize = 1024;
 /// A repository is unreadable after this many consecutive failed imports that have stored no object.
 const MAX_STALLED_IMPORT_COUNT: usize = 4;
 /// Bounds all failed imports of a repository, because new pushes can supply objects beside a damaged one forever.
@@ -322,17 +320,14 @@ impl<'a> SeatCopier<'a> {
 
     /// Continues without a repository that cannot be imported.
     fn skip_repository(&mut self, repository: RepositoryId, error: String) -> RpcResult<()> {
-        let missing_repositories = &mut self.task.result.missing_repositories;
-        if !matches!(repository.key, RepositoryKey::Git { .. })
-            || missing_repositories.len() >= MAX_MISSING_REPOSITORY_COUNT
-        {
+        if !matches!(repository.key, RepositoryKey::Git { .. }) {
             return Err(format!("cannot copy {repository:?}: {error}").into());
         }
         if self.task.kind != CopyKind::MissingRepositories {
             tracing::error!(?repository, %error, "cannot copy a repository; continuing without a vote for it");
         }
         self.busy_repositories.retain(|(busy, _)| *busy != repository);
-        missing_repositories.insert(repository.clone());
+        self.task.result.missing_repositories.insert(repository.clone());
         if self.task.kind == CopyKind::MissingRepositories
             && self.driver.context.membership.get_acceptor_seats(&repository).is_some()
         {
@@ -378,4 +373,30 @@ impl<'a> SeatCopier<'a> {
 /// Returns whether an update was in flight during the snapshots.
 fn is_busy(copies: &[SeatCopy]) -> bool {
     copies.iter().any(|copy| !copy.votes.is_empty() || copy.registers != copies[0].registers)
+}
+
+#[cfg(test)]
+mod tests {
+    use refquorum_types::{GroupId, ObjectFormat};
+
+    use super::*;
+    use crate::test_node::TestNode;
+
+    /// B514
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn skips_any_number_of_unreadable_repositories() {
+        let (node, group) = (TestNode::start_node().await, GroupId(0));
+        let driver = &node.cluster.membership;
+        let result = driver.context.membership.get_view().state.occupancies[&group].clone();
+        let task = CopyTask { group, kind: CopyKind::Seat, result };
+        let mut copier = SeatCopier { driver, task, busy_repositories: Vec::new() };
+        for index in 0..5000u32 {
+            let key = RepositoryKey::Git {
+                object_format: ObjectFormat::Sha1,
+                serial: index.to_le_bytes().repeat(3).try_into().unwrap(),
+            };
+            copier.skip_repository(RepositoryId { group, key }, "an object is damaged".into()).unwrap();
+        }
+        assert_eq!(copier.task.result.missing_repositories.len(), 5000);
+    }
 }
