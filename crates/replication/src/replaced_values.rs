@@ -16,6 +16,10 @@ pub struct ReplacedValue {
     pub cause: ReplacementCause,
     /// That of the transaction that the replica has applied or voted for.
     pub actor: Option<Arc<Actor>>,
+    /// The transaction that wrote `oid`, if the name had a register.
+    pub old_transaction: Option<TransactionId>,
+    /// The transaction that replaced `oid`, if the replica has applied it.
+    pub new_transaction: Option<TransactionId>,
 }
 
 /// How a replica knows of a replacement. Each `accept_time` is that of a [`Vote`].
@@ -58,6 +62,8 @@ impl<H: Host> Replica<H> {
                 oid: registers.get_register(name.as_str()).and_then(|register| register.get_oid()),
                 cause: ReplacementCause::from_vote(&vote, write),
                 actor: vote.transaction.actor.clone(),
+                old_transaction: registers.get_register(name.as_str()).map(|register| register.transaction),
+                new_transaction: None,
             }));
         }
         values
@@ -95,6 +101,8 @@ impl<H: Host> Replica<H> {
                     oid,
                     cause,
                     actor: actor.cloned(),
+                    old_transaction: old.as_ref().map(|old| old.register.transaction),
+                    new_transaction: applied_id,
                 }));
             }
         }

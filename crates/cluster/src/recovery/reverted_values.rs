@@ -18,7 +18,7 @@ use crate::tables::history::has_history;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Writer {
     Id(TransactionId),
-    /// An entry has no id, but all entries of one transaction have its time, and all its values its version.
+    /// An entry may have no id, but all entries of one transaction have its time, and all its values its version.
     /// That is `None` if neither a register nor a later entry has it.
     TimeAndVersion(SystemTime, Option<u64>),
     /// The time of a merge without objects, any of whose values may be from one transaction.
@@ -189,6 +189,10 @@ impl Findings {
         let mut value = RefValue { oid: current_oid, version: self.registers.get_version(name.as_str()) };
         // The version of a dropped tombstone is unknown.
         let (mut has_id, mut is_version_exact) = (register.is_some(), register.is_some());
+        // The transaction that wrote `value`, according to the register or the entry that replaced it.
+        let mut transaction = register.map(|register| register.transaction);
+        let ancestors = iterate_ancestors(name.as_str());
+        let directory_version = ancestors.map(|name| self.registers.get_version(name)).max().unwrap_or(0);
         let is_undone = |writer: &Writer| match *writer {
             Writer::TimeAndVersion(time, None) => {
                 undone_writers.range(*writer..=Writer::TimeAndVersion(time, Some(u64::MAX))).next().is_some()
@@ -201,8 +205,10 @@ impl Findings {
             _ => undone_writers.contains(writer),
         };
         loop {
+            let has_same_id = |entry: &HistoryEntry| Some(entry.new_transaction? == transaction?);
             let change = entries.next_if(|entry| {
                 entry.get_new_oid().map_or(entry.version + 1 == value.version, |oid| oid == value.oid)
+                    && has_same_id(entry) != Some(false)
             });
             let time = change.and_then(|change| change.transaction_time);
             let merge = change.and_then(|change| self.find_merge(&build_key(name, change.version)));
@@ -218,10 +224,20 @@ impl Findings {
             // The entry of a vote may be that of a failed transaction.
             let is_missed = merge.is_none() && change.is_none_or(|change| change.new_oid.is_none());
             let earlier_entry = entries.peek().copied();
+            // A write of a directory moves the value to its own version.
             let min_version = exact_version
+                .filter(|version| *version > directory_version)
                 .unwrap_or_else(|| change.or(earlier_entry).map_or(0, |entry| entry.version) + 1);
             let is_remote = start_index > 0 && value.oid.is_some_and(|oid| self.remote_oids.contains(&oid));
-            if !self.is_lost(value.oid) && !is_remote && !writers[start_index..].iter().any(is_undone) {
+            // A later transaction that writes the same value again leaves no entry either.
+            let repeats_undone_value = earlier_entry
+                .filter(|entry| change.is_none() && entry.new_oid == Some(value.oid))
+                .is_some_and(|entry| is_undone(&Writer::TimeAndVersion(entry.get_change_time(), None)));
+            if !self.is_lost(value.oid)
+                && !is_remote
+                && !repeats_undone_value
+                && !writers[start_index..].iter().any(is_undone)
+            {
                 writers.truncate(start_index);
                 let missed_versions =
                     Some(min_version..=value.version).filter(|range| is_missed && !range.is_empty());
@@ -231,8 +247,11 @@ impl Findings {
                 true => Writer::Version(value.version),
                 false => Writer::Gap(min_version.saturating_sub(1), value.version + 1),
             }));
+            let may_be_restored = change.and_then(has_same_id).is_none();
             writers.extend(
-                change_version.map(|version| Writer::Gap(version, value.version + u64::from(!has_id))),
+                change_version
+                    .filter(|_| may_be_restored)
+                    .map(|version| Writer::Gap(version, value.version + u64::from(!has_id))),
             );
             let Some(entry) = change.or(earlier_entry) else {
                 // The deletion of the ref undoes all its earlier transactions.
@@ -241,11 +260,12 @@ impl Findings {
             };
             // The entry of a creation has no exact version, and no entry has that of its new value.
             let mut earlier_value = RefValue { oid: entry.oid, version: entry.version };
-            is_version_exact = entry.oid.is_some();
+            (is_version_exact, transaction) = (entry.oid.is_some(), entry.old_transaction);
             if change.is_none() {
                 if let Some(oid) = entry.get_new_oid() {
                     earlier_value = RefValue { oid, version: entry.version + 1 };
                     is_version_exact = earlier_value.version + 1 == value.version;
+                    transaction = entry.new_transaction;
                 } else {
                     entries.next();
                 }
@@ -283,11 +303,13 @@ mod tests {
                 let value = new_oid.map(|oid| Value::Object(RefTarget { oid, peeled: None }));
                 let transaction = TransactionId { proposer: 1, counter: version };
                 let old = registers.insert(name.clone(), Register { version, value, transaction });
+                let old_transaction = old.as_ref().map(|old| old.transaction);
                 let (old_version, oid) = old.map_or((version - 1, None), |old| (old.version, old.get_oid()));
                 let accept_time =
                     Some(AcceptTime { truncation_count: 0, unix_time: Duration::from_secs(version) });
                 let cause = ReplacementCause::Applied { accept_time, new_oid };
                 let entry = HistoryEntry::new(old_version, oid, cause, SystemTime::UNIX_EPOCH);
+                let entry = HistoryEntry { old_transaction, new_transaction: Some(transaction), ..entry };
                 history.insert(build_key(&name, old_version), entry);
             }
         }
@@ -361,7 +383,10 @@ mod tests {
 
     /// Returns each related ref with whether it is revertible, on a source that has missed the transactions `missed_versions`.
     fn list_related_refs(transactions: &[&[(&str, u8)]], missed_versions: &[u64]) -> Vec<(String, bool)> {
-        let mut findings = build_findings(transactions);
+        select_related_names(build_findings(transactions), missed_versions)
+    }
+
+    fn select_related_names(mut findings: Findings, missed_versions: &[u64]) -> Vec<(String, bool)> {
         let build_time = |version: &u64| SystemTime::UNIX_EPOCH + Duration::from_secs(*version);
         let missed_times = Vec::from_iter(missed_versions.iter().map(build_time));
         findings.history.retain(|(_, entry)| !missed_times.contains(&entry.get_change_time()));
@@ -381,10 +406,49 @@ mod tests {
     fn lists_the_refs_of_missed_transactions_that_have_restored_an_unreadable_value() {
         let transactions: [&[_]; 4] =
             [&[("a", 1), ("b", 1), ("c", 1)], &[("a", 9), ("c", 2)], &[("a", 8), ("b", 2)], &[("a", 9)]];
-        assert_eq!(
-            list_related_refs(&transactions, &[3, 4]),
-            [("refs/b".into(), false), ("refs/c".into(), true)]
-        );
+        let expected = [("refs/b".into(), false), ("refs/c".into(), true)];
+        assert_eq!(list_related_refs(&transactions, &[3, 4]), expected);
+        let mut findings = build_findings(&transactions);
+        for (_, entry) in &mut findings.history {
+            (entry.old_transaction, entry.new_transaction) = (None, None);
+        }
+        assert_eq!(select_related_names(findings, &[3, 4]), expected);
+    }
+
+    #[test]
+    fn lists_a_readable_ref_that_a_missed_and_undone_transaction_has_restored() {
+        let transactions: [&[_]; 5] = [
+            &[("a", 1), ("b", 1), ("c", 1)],
+            &[("b", 2)],
+            &[("a", 8), ("b", 1)],
+            &[("a", 9)],
+            &[("a", 8), ("b", 3)],
+        ];
+        for count in [4, 5] {
+            let actual = list_related_refs(&transactions[..count], &[2, 3, 4]);
+            assert_eq!(actual, [("refs/b".into(), false)], "count={count}");
+        }
+    }
+
+    #[test]
+    fn lists_a_ref_whose_undone_value_later_transactions_have_written_again() {
+        let transactions: [&[_]; 4] =
+            [&[("a", 1), ("b", 1)], &[("a", 9), ("b", 2)], &[("b", 2)], &[("b", 2)]];
+        assert_eq!(list_related_refs(&transactions[..3], &[3]), [("refs/b".into(), true)]);
+        assert_eq!(list_related_refs(&transactions, &[3, 4]), [("refs/b".into(), false)]);
+    }
+
+    #[test]
+    fn lists_the_refs_of_a_missed_transaction_after_a_write_of_their_directory() {
+        let mut findings =
+            build_findings(&[&[("a", 1), ("b", 1), ("c", 1)], &[("a", 8), ("b", 2)], &[("a", 9)]]);
+        let root =
+            Register { version: 4, value: None, transaction: TransactionId { proposer: 1, counter: 4 } };
+        let registers = findings.registers.iterate_prefix("");
+        let registers = registers.map(|(name, old)| (name.clone(), Register { version: 4, ..old.clone() }));
+        let snapshot = Vec::from_iter([(RefName::from_trusted("refs"), root)].into_iter().chain(registers));
+        findings.registers.merge_registers(snapshot);
+        assert_eq!(select_related_names(findings, &[2, 3]), [("refs/b".into(), false)]);
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use refquorum_replication::ReplacementCause;
+use refquorum_replication::{ReplacementCause, TransactionId};
 use refquorum_storage::{RootVisitor, StateBatch, Storage};
 use refquorum_types::{Actor, Epoch, ObjectId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
@@ -48,6 +48,12 @@ pub(crate) struct HistoryEntry {
     /// The votes of other replicas for other transactions that replace `oid`, unless the entry has a `new_oid`.
     #[serde(with = "refquorum_types::added_field")]
     pub other_votes: Vec<VotedChange>,
+    /// The transactions that wrote `oid` and `new_oid`. They reveal missed transactions that have restored a value.
+    /// Releases up to 0.7.0 store neither.
+    #[serde(with = "refquorum_types::added_field")]
+    pub old_transaction: Option<TransactionId>,
+    #[serde(with = "refquorum_types::added_field")]
+    pub new_transaction: Option<TransactionId>,
     /// The start of the age of a decoded entry, on the replica that has stored it.
     #[serde(skip)]
     pub observed_at: RunningTime,
@@ -96,6 +102,10 @@ struct StoredEntry {
     actor: Option<Arc<Actor>>,
     #[serde(with = "refquorum_types::added_field")]
     other_votes: Vec<VotedChange>,
+    #[serde(with = "refquorum_types::added_field")]
+    old_transaction: Option<TransactionId>,
+    #[serde(with = "refquorum_types::added_field")]
+    new_transaction: Option<TransactionId>,
 }
 
 #[cfg(test)]
@@ -124,6 +134,8 @@ impl HistoryEntry {
             recovery_epoch,
             actor,
             other_votes,
+            old_transaction: None,
+            new_transaction: None,
             observed_at,
         }
     }
@@ -255,6 +267,8 @@ pub(crate) fn encode_entry(entry: &HistoryEntry, observed_at: RunningTime) -> Ve
             recovery_epoch,
             actor: entry.actor.clone(),
             other_votes: entry.other_votes.clone(),
+            old_transaction: entry.old_transaction,
+            new_transaction: entry.new_transaction,
         }),
     }
 }
@@ -287,6 +301,8 @@ pub(crate) fn decode_entry(key: &[u8], value: &[u8]) -> io::Result<HistoryEntry>
             recovery_epoch,
             actor,
             other_votes,
+            old_transaction,
+            new_transaction,
         } = decode_value(value)?;
         HistoryEntry {
             version,
@@ -300,6 +316,8 @@ pub(crate) fn decode_entry(key: &[u8], value: &[u8]) -> io::Result<HistoryEntry>
             recovery_epoch,
             actor,
             other_votes,
+            old_transaction,
+            new_transaction,
             observed_at,
         }
     })

@@ -73,7 +73,9 @@ impl DerivedTable for HistoryTable {
                     has_new_horizon |= name.as_str() == HORIZON_NAME;
                     batch.schedule_collection(context.get_system_time());
                 }
-                Record::Replaced(ReplacedValue { name, version, oid, cause, actor }) if has_history(name) => {
+                Record::Replaced(value @ ReplacedValue { name, version, oid, cause, .. })
+                    if has_history(name) =>
+                {
                     let needs_entry = match cause {
                         ReplacementCause::Missed => false,
                         // A value that is merged together with a truncation may be one that the truncation has removed.
@@ -82,7 +84,12 @@ impl DerivedTable for HistoryTable {
                     };
                     if needs_entry && !retention.is_zero() {
                         let entry = HistoryEntry::new(*version, *oid, *cause, step.get_date());
-                        let mut entry = HistoryEntry { actor: actor.clone(), ..entry.apply_context(context) };
+                        let mut entry = HistoryEntry {
+                            actor: value.actor.clone(),
+                            old_transaction: value.old_transaction,
+                            new_transaction: value.new_transaction,
+                            ..entry.apply_context(context)
+                        };
                         if *cause == ReplacementCause::Resolved {
                             entry.truncation_count = step.truncation_count;
                         }
