@@ -1,5 +1,6 @@
 //! No recovery, full log or isolation revives a revoked token, and a removed node has no access.
 
+use refquorum_config::TokenKeys;
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -65,7 +66,7 @@ fn removed_node_is_refused_until_its_activation() {
 }
 
 #[test]
-fn recovery_by_an_outdated_map_fails_beside_a_node_that_was_added_again() {
+fn outdated_node_accepts_a_node_that_was_added_again_only_with_a_current_token_key() {
     const ADDED_NODE: &str = "east-3";
     let cluster = TestCluster::start_private(&[SMALL_CLUSTER, &["--sites=east=3,west=2,far=1"]].concat());
     let is_listed =
@@ -80,15 +81,28 @@ fn recovery_by_an_outdated_map_fails_beside_a_node_that_was_added_again() {
     wait_until("the node has joined", || is_listed(WEST_1));
     cluster.wait_until_ready(ADDED_NODE, TIMEOUT).unwrap();
     cluster.kill_nodes(&[EAST_1, EAST_2, WEST_1, WEST_2]);
+    // Only far-1 loads the new key, as after the replacement of the key that the removed node had.
+    TokenKeys::generate_new().replace_file(&cluster.get_token_key_file()).unwrap();
     cluster.start_node(FAR_1).unwrap();
     wait_until("the node listens", || {
         std::net::TcpStream::connect(cluster.get_node(FAR_1).url.trim_start_matches("http://")).is_ok()
     });
     let plan_recovery = |lost_nodes: &[&str]| {
-        cluster.call_api(FAR_1, "POST", "cluster/recover", &json!({"lost_nodes": lost_nodes})).text
+        let request = json!({"lost_nodes": lost_nodes});
+        cluster
+            .call_api_with_token(&cluster.sign_admin_token(), FAR_1, "POST", "cluster/recover", &request)
+            .text
     };
     wait_until("the recovery names the offer", || plan_recovery(&[]).contains("offers a later map"));
     assert!(!plan_recovery(&[ADDED_NODE]).contains("offers a later map"));
+
+    // The added node loads the new key too (B841).
+    cluster.kill_nodes(&[ADDED_NODE]);
+    cluster.start_node(ADDED_NODE).unwrap();
+    wait_until("the node has adopted the map of the added one", || {
+        let token = cluster.sign_admin_token();
+        cluster.call_api_with_token(&token, FAR_1, "GET", "cluster", &Value::Null).text.contains(ADDED_NODE)
+    });
 }
 
 #[test]

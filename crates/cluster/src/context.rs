@@ -9,11 +9,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use prometheus_client::metrics::counter::Counter;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use refquorum_config::{KeyFingerprint, NodeConfig};
+use refquorum_config::{KeyFingerprint, NodeConfig, TokenKeys};
 use refquorum_git::MemoryBudget;
 use refquorum_replication::{BallotClock, Sequence};
 use refquorum_storage::Storage;
@@ -96,6 +96,7 @@ pub struct NodeContext {
     pub(crate) cluster_clock: ClusterClock,
     /// See [`Self::set_token_keys`].
     pub(crate) key_fingerprints: ArcSwap<Vec<KeyFingerprint>>,
+    pub(crate) token_keys: ArcSwapOption<TokenKeys>,
     pub(crate) running_clock: RunningClock,
     pub(crate) event_log: EventLog,
     pub(crate) counters: Counters,
@@ -147,6 +148,7 @@ impl NodeContext {
             peer_connections: PeerConnections::default(),
             disk_progress: DiskProgress::default(),
             key_fingerprints: ArcSwap::default(),
+            token_keys: ArcSwapOption::empty(),
             counters: Counters::default(),
             jobs: JobRegistry::default(),
             started_at: Instant::now(),

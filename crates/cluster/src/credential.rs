@@ -139,6 +139,7 @@ impl NodeContext {
     pub fn set_token_keys(&self, keys: &TokenKeys) {
         let fingerprints = keys.get_keys().iter().map(TokenKey::compute_fingerprint).collect();
         self.key_fingerprints.store(Arc::new(fingerprints));
+        self.token_keys.store(Some(Arc::new(keys.clone())));
     }
 
     /// Returns what a transaction records of `credential`: nothing for a node's own write, or in cluster version 6.

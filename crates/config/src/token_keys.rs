@@ -4,6 +4,7 @@ use std::fmt;
 use std::path::Path;
 
 use aws_lc_rs::digest::{SHA256, digest};
+use aws_lc_rs::hmac;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,14 @@ impl TokenKey {
         input.iter_mut().zip(bytes).for_each(|(target, byte)| *target = byte);
         KeyFingerprint(
             *digest(&SHA256, &input).as_ref().first_chunk().expect("a SHA-256 digest has 32 bytes"),
+        )
+    }
+
+    /// The signatures of a derived key are valid neither as tokens nor as signed requests.
+    fn derive_peer_key(&self) -> hmac::Key {
+        hmac::Key::new(
+            hmac::HMAC_SHA256,
+            digest(&SHA256, &[b"peer message".as_slice(), &self.secret].concat()).as_ref(),
         )
     }
 }
@@ -123,6 +132,15 @@ impl TokenKeys {
 
     pub fn get_signing_key(&self) -> &TokenKey {
         &self.0[0]
+    }
+
+    /// Proves to a peer that the sender of `message` has a token key.
+    pub fn sign_peer_message(&self, message: &[u8]) -> Vec<u8> {
+        hmac::sign(&self.get_signing_key().derive_peer_key(), message).as_ref().into()
+    }
+
+    pub fn verify_peer_message(&self, message: &[u8], signature: &[u8]) -> bool {
+        self.0.iter().any(|key| hmac::verify(&key.derive_peer_key(), message, signature).is_ok())
     }
 
     pub fn get_keys(&self) -> &[TokenKey] {

@@ -57,7 +57,18 @@ impl Rpc for FetchState {
 /// Delivers an update sooner than a heartbeat would. The response follows its adoption, and is `true` if the
 /// receiver refuses the update as foreign.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct OfferState(StateUpdate);
+pub(crate) struct OfferState {
+    update: StateUpdate,
+    /// Signs [`build_offer_message`] with a token key, or is empty. A receiver whose map has the sender as removed needs
+    /// it, because the holder of such a key can also add the node again. Only maps of cluster version 8 have such nodes.
+    #[serde(with = "refquorum_types::added_field")]
+    signature: Vec<u8>,
+}
+
+/// The transport authenticates `sender`, so no other node can use the signature.
+fn build_offer_message(sender: NodeId, map: &ClusterMap) -> Vec<u8> {
+    encode_value(&(OFFER_STATE_PATH, sender, map.cluster_id, map.version))
+}
 
 impl Rpc for OfferState {
     const PATH: &'static str = OFFER_STATE_PATH;
@@ -66,17 +77,22 @@ impl Rpc for OfferState {
     type Response = bool;
 
     async fn execute(self, driver: &Arc<MembershipDriver>, caller: NodeId) -> RpcResult<bool> {
-        if driver.is_removed_node(caller) {
-            if let Some(map) = self.0.map.filter(|map| map.get_node(caller).is_some()) {
-                driver.refused_offers.lock().insert(caller, map.version);
-            }
-            return Err("the calling node was removed".into());
-        }
         let membership = &driver.context.membership;
-        let is_foreign = membership.view.load().state.is_foreign_update(&self.0);
+        if driver.is_removed_node(caller) {
+            let own_version = membership.view.load().state.get_map_version();
+            let map = self.update.map.as_ref();
+            let map = map.filter(|map| map.version > own_version && map.get_node(caller).is_some());
+            let map = map.ok_or("the calling node was removed")?;
+            let (keys, message) = (driver.context.token_keys.load_full(), build_offer_message(caller, map));
+            if !keys.is_some_and(|keys| keys.verify_peer_message(&message, &self.signature)) {
+                driver.refused_offers.lock().insert(caller, map.version);
+                return Err("the calling node was removed, and has no token key of the receiver".into());
+            }
+        }
+        let is_foreign = membership.view.load().state.is_foreign_update(&self.update);
         match is_foreign {
             true => membership.record_foreign_peer(caller),
-            false => driver.adopt_update(self.0).await,
+            false => driver.adopt_update(self.update).await,
         }
         Ok(is_foreign)
     }
@@ -87,6 +103,17 @@ impl MembershipDriver {
         let membership = &self.context.membership;
         let update = membership.view.load().state.build_update(map_version, revocation_version)?;
         Some(StateUpdate { revocation_position: membership.revocations.get_durable_position(), ..update })
+    }
+
+    fn sign_offer(&self, update: StateUpdate) -> OfferState {
+        let message = update.map.as_ref().map(|map| build_offer_message(self.context.node_id, map));
+        let signature = self
+            .context
+            .token_keys
+            .load_full()
+            .zip(message)
+            .map(|(keys, message)| keys.sign_peer_message(&message));
+        OfferState { update, signature: signature.unwrap_or_default() }
     }
 
     pub(crate) async fn adopt_update(self: &Arc<Self>, update: StateUpdate) {
@@ -145,7 +172,7 @@ impl MembershipDriver {
             if self.context.transport.probe_peer(node, OFFER_INTERVAL / 2).await
                 && !self.context.is_node_responsive(node)
                 && let Some(update) = self.build_update(0, 0)
-                && self.call_node(node, OfferState(update)).await.is_ok_and(|is_foreign| is_foreign)
+                && self.call_node(node, self.sign_offer(update)).await.is_ok_and(|is_foreign| is_foreign)
             {
                 self.context.membership.record_foreign_peer(node);
             }
@@ -256,7 +283,12 @@ impl MembershipDriver {
         let nodes =
             own_map.nodes.iter().map(|node| node.id).filter(|node| self.context.is_node_responsive(*node));
         // A peer that misses the offer fetches the update after its next heartbeat.
-        join_all(nodes.map(|node| self.call_node(node, OfferState(update.clone())))).await;
+        join_all(
+            nodes.map(|node| {
+                self.call_node(node, OfferState { update: update.clone(), signature: Vec::new() })
+            }),
+        )
+        .await;
         Ok(())
     }
 }

@@ -122,7 +122,7 @@ impl PeerHandler for PeerEndpoint {
             return Box::pin(async { build_response(Err("the caller belongs to another cluster".into())) });
         }
         let is_proxied = request.headers().contains_key(HOP_COUNT_HEADER);
-        // The map tells the caller of its removal. Its offer is only recorded.
+        // The map tells the caller of its removal. Its offer needs a signature.
         if cluster.membership.is_removed_node(caller)
             && (is_proxied || ![FETCH_STATE_PATH, OFFER_STATE_PATH].contains(&request.uri().path()))
         {
