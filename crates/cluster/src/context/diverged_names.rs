@@ -14,6 +14,8 @@ use crate::encoding::{decode_value, encode_value};
 
 /// The node's metadata has a key with this prefix for each repository that has ever diverged.
 const DIVERGENCE_KEY_PREFIX: &[u8] = b"divergence/";
+/// The same for each repository whose latest divergence is resolved, and has left no repository without a name.
+const NAME_CHECK_KEY_PREFIX: &[u8] = b"checked_divergence/";
 
 #[derive(Default)]
 pub(crate) struct DivergedNames(ArcSwap<BTreeSet<RepositoryName>>);
@@ -40,6 +42,16 @@ impl DivergedNames {
 pub(crate) fn index_divergence(storage: &Storage, repository: &RepositoryId) {
     let id = encode_value(repository);
     storage.put_metadata(&[DIVERGENCE_KEY_PREFIX, &id].concat(), Some(&id));
+    storage.put_metadata(&[NAME_CHECK_KEY_PREFIX, &id].concat(), None);
+}
+
+pub(crate) fn record_checked_divergence(storage: &Storage, repository: &RepositoryId) {
+    let id = encode_value(repository);
+    storage.put_metadata(&[NAME_CHECK_KEY_PREFIX, &id].concat(), Some(&id));
+}
+
+pub(crate) fn has_checked_divergence(storage: &Storage, repository: &RepositoryId) -> io::Result<bool> {
+    Ok(storage.get_metadata(&[NAME_CHECK_KEY_PREFIX, &encode_value(repository)].concat())?.is_some())
 }
 
 pub(crate) fn list_ever_diverged_repositories(storage: &Storage) -> io::Result<Vec<RepositoryId>> {

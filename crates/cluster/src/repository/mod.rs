@@ -165,4 +165,9 @@ pub(crate) fn start_jobs(repositories: &Arc<Repositories>) {
         repositories,
         Repositories::repair_names,
     );
+    repositories.context.spawn_job(
+        catalog::discarded_names::DISCARDED_NAME_REPAIR_JOB,
+        repositories,
+        Repositories::repair_discarded_names,
+    );
 }

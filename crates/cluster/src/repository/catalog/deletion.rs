@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::sync::Arc;
 
-use refquorum_types::{RepositoryId, RepositoryName};
+use refquorum_types::{ClusterVersion, Epoch, RepositoryId, RepositoryName};
 
 use super::receipts::{CatalogRequest, CatalogResult, ReceiptState};
 use super::resolution::ObservedRoot;
 use super::{MAX_ATTEMPT_COUNT, RepositorySettings, build_contention_error};
-use crate::tables::registers::catalog::{RepositoryState, Root, RootRecord};
+use crate::tables::registers::catalog::{DeletionPosition, RepositoryState, Root, RootRecord};
 use crate::{Credential, Error, Relatives, Repositories, Result};
 
 /// The repositories of a name that a purge removes.
@@ -54,7 +54,12 @@ impl Repositories {
         self.start_receipt_sweep(request, name)?;
         let run_attempt = || async {
             for _ in 0..MAX_ATTEMPT_COUNT {
+                let recovery_epoch = self.get_name_recovery_epoch(name)?;
                 let resolution = self.resolve_valid_name(name).await?;
+                if self.get_name_recovery_epoch(name)? != recovery_epoch {
+                    continue;
+                }
+                let position = DeletionPosition { recovery_epoch, entry_version: resolution.entry_version };
                 let request = CatalogRequest { ignores_receipt_limit: true, ..request };
                 if let Some(result) = self.admit_attempt(request, name).await? {
                     return Ok(result);
@@ -62,6 +67,7 @@ impl Repositories {
                 let record = RootRecord {
                     state: RepositoryState::Retained,
                     receipt: request.build_receipt(name),
+                    deletion_position: self.context.has_version(ClusterVersion::V8).then_some(position),
                     ..resolution.build_record()
                 };
                 let result = CatalogResult::from_record(&record);
@@ -73,6 +79,11 @@ impl Repositories {
             Err(build_contention_error(name))
         };
         self.run_operation(request, name, run_attempt).await.map(drop)
+    }
+
+    fn get_name_recovery_epoch(&self, name: &RepositoryName) -> Result<Option<Epoch>> {
+        let map = self.context.require_map()?;
+        Ok(map.recoveries.get(&map.get_group_for_name(name)).map(|recovery| recovery.epoch))
     }
 
     /// Restores the retained repository that was last deleted under `name`.
@@ -110,7 +121,7 @@ impl Repositories {
                 {
                     continue;
                 }
-                record.state = RepositoryState::Live;
+                (record.state, record.deletion_position) = (RepositoryState::Live, None);
                 record.entry.undelete_count += 1;
                 record.entry.undelete_nonce = self.context.environment.generate_random();
                 record.receipt = request.build_receipt(name);

@@ -6,6 +6,7 @@
 //! outdated entry, cached or stored, never leads to a wrong answer.
 
 mod deletion;
+pub(crate) mod discarded_names;
 pub(crate) mod expiry;
 pub(crate) mod forks;
 pub(crate) mod name_check;
@@ -276,6 +277,7 @@ impl Repositories {
             state: RepositoryState::Live,
             settings: MutableSettings::default(),
             receipt: request.build_receipt(name),
+            deletion_position: None,
         };
         let recovery_epoch = self.context.membership.get_recovery_epoch();
         let run_attempt = || async {

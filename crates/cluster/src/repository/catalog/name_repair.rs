@@ -75,7 +75,13 @@ pub(super) fn build_substitute_record(repository: &RepositoryId, name: Repositor
         is_fork: false,
         created_at: None,
     };
-    RootRecord { entry, state: RepositoryState::Live, settings: MutableSettings::default(), receipt: None }
+    RootRecord {
+        entry,
+        state: RepositoryState::Live,
+        settings: MutableSettings::default(),
+        receipt: None,
+        deletion_position: None,
+    }
 }
 
 /// Returns the stored value of the register `name`, and those of the votes for it.
@@ -189,7 +195,11 @@ impl Repositories {
     }
 
     /// Adds to `reachable` the deleted repositories to which the name leads, so that their chain is read only once.
-    async fn repair_name(&self, repository: &RepositoryId, reachable: &mut Vec<RepositoryId>) -> Result<()> {
+    pub(super) async fn repair_name(
+        &self,
+        repository: &RepositoryId,
+        reachable: &mut Vec<RepositoryId>,
+    ) -> Result<()> {
         let read_record = async || {
             let root = self.read_root(repository).await?;
             Ok::<(_, ObservedRoot), Error>((find_record(repository, &root.value), root))
@@ -224,7 +234,7 @@ impl Repositories {
             return Err(build_contention_error(&record.entry.name));
         }
         let lost_name = &record.entry.name;
-        tracing::warn!(%lost_name, %name, "restored the name of a repository after a recovery");
+        tracing::warn!(%lost_name, %name, "restored the name of a repository after a recovery or a resolution");
         Ok(())
     }
 
@@ -299,8 +309,7 @@ impl Repositories {
         let [name_epoch, own_epoch] = [map.get_group_for_name(name), repository.group]
             .map(|group| map.recoveries.get(&group).map(|recovery| recovery.epoch));
         let is_entry_older = name_epoch.is_some() && name_epoch >= own_epoch;
-        let index =
-            find_insertion_index(&stack, is_entry_older && own_chain[0].1.state == RepositoryState::Retained);
+        let index = find_insertion_index(&stack, &own_chain[0].1, is_entry_older);
         if let Some((older_root, _)) = stack.get(index) {
             let (root, mut record) = own_chain.pop().expect("the chain has the repository of the entry");
             record.entry.predecessor = Some(older_root.repository.clone());
@@ -318,14 +327,24 @@ impl Repositories {
     }
 }
 
-/// Returns how many repositories of `stack` were deleted after an unreachable one. That `may_be_newer` only if it is
-/// retained, and a recovery may have rolled the entry back behind its deletion.
+/// Returns how many repositories of `stack` stay above the unreachable `record`. Purges and expiry proceed from the
+/// bottom, so a purged repository never lies above a retained one.
 ///
-/// A stack whose bottom has a predecessor has lost earlier deletions. Purges and expiry proceed from the bottom.
-fn find_insertion_index(stack: &[(ObservedRoot, RootRecord)], may_be_newer: bool) -> usize {
-    let has_first_deletion = stack.last().is_some_and(|(_, record)| record.entry.predecessor.is_none());
-    match has_first_deletion && may_be_newer {
-        true => 0,
-        false => stack.iter().take_while(|(_, record)| record.state == RepositoryState::Retained).count(),
-    }
+/// Of two deletions without a position, that of `record` is taken as the later one if `is_entry_older`, which means that a
+/// recovery may have rolled the entry back behind it. A stack whose bottom has a predecessor has lost earlier deletions.
+fn find_insertion_index(
+    stack: &[(ObservedRoot, RootRecord)],
+    record: &RootRecord,
+    is_entry_older: bool,
+) -> usize {
+    let has_first_deletion = stack.last().is_some_and(|(_, bottom)| bottom.entry.predecessor.is_none());
+    let is_later = |other: &RootRecord| match (other.deletion_position, record.deletion_position) {
+        (None, None) => !(has_first_deletion && is_entry_older),
+        (other_position, position) => other_position > position,
+    };
+    let is_retained = |record: &RootRecord| record.state == RepositoryState::Retained;
+    stack
+        .iter()
+        .take_while(|(_, other)| is_retained(other) && (!is_retained(record) || is_later(other)))
+        .count()
 }

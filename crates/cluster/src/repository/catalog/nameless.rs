@@ -145,7 +145,7 @@ impl Repositories {
         if !self.assign_name(Credential::for_node(), free_name.entry_bytes, &root, record).await? {
             return Err(build_contention_error(&name));
         }
-        tracing::warn!(%name, "named a repository whose creation a recovery has lost");
+        tracing::warn!(%name, "named a repository whose creation a recovery or a resolution has discarded");
         Ok(())
     }
 }

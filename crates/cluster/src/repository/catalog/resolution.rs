@@ -23,6 +23,7 @@ pub(super) struct Resolution {
     /// A valid entry has the `predecessor` of its root, which a repair after a recovery may have changed.
     pub entry: CatalogEntry,
     pub entry_bytes: Bytes,
+    pub entry_version: u64,
     /// Whether `entry_bytes` has another `predecessor` than `entry`.
     pub has_outdated_predecessor: bool,
     pub root: ObservedRoot,
@@ -49,7 +50,13 @@ impl Resolution {
     /// Returns the record that is equivalent to a valid resolution.
     pub fn build_record(&self) -> RootRecord {
         let settings = self.root.value.get_settings(&self.entry);
-        RootRecord { entry: self.entry.clone(), state: RepositoryState::Live, settings, receipt: None }
+        RootRecord {
+            entry: self.entry.clone(),
+            state: RepositoryState::Live,
+            settings,
+            receipt: None,
+            deletion_position: None,
+        }
     }
 
     /// Returns the repository that was last deleted under the name. It may have expired.
@@ -118,7 +125,10 @@ impl Repositories {
             has_outdated_predecessor = entry.predecessor != record.entry.predecessor;
             entry.predecessor = record.entry.predecessor.clone();
         }
-        Ok((Some(Resolution { entry, entry_bytes, has_outdated_predecessor, root }), version))
+        Ok((
+            Some(Resolution { entry, entry_bytes, entry_version: version, has_outdated_predecessor, root }),
+            version,
+        ))
     }
 
     pub(crate) async fn observe_name(&self, name: &RepositoryName) -> Result<NameObservation> {

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use refquorum_replication::Value;
 use refquorum_storage::Storage;
-use refquorum_types::{RefName, RepositoryId, RepositoryKey, RepositoryName, TransferState};
+use refquorum_types::{Epoch, RefName, RepositoryId, RepositoryKey, RepositoryName, TransferState};
 use serde::{Deserialize, Serialize};
 
 use super::protected_refs::ProtectedRefs;
@@ -139,6 +139,18 @@ pub(crate) struct RootRecord {
     pub settings: MutableSettings,
     #[serde(with = "refquorum_types::added_field")]
     pub receipt: Option<PendingReceipt>,
+    /// `None` for a live repository, and for a deletion before cluster version 8.
+    #[serde(with = "refquorum_types::added_field")]
+    pub deletion_position: Option<DeletionPosition>,
+}
+
+/// Orders the deletions under one name, also if a recovery has lost those between them.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct DeletionPosition {
+    /// That of the latest recovery of the name's group, after which versions repeat.
+    pub recovery_epoch: Option<Epoch>,
+    /// Each repository that gets the name raises the version of its entry.
+    pub entry_version: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

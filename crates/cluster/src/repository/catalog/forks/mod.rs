@@ -151,6 +151,7 @@ impl Repositories {
                 state: RepositoryState::Live,
                 settings: MutableSettings { allow_fsck_errors, ..MutableSettings::default() },
                 receipt: request.build_receipt(name),
+                deletion_position: None,
             };
             let result = CatalogResult::from_record(&record);
             if is_swapped && self.commit_fork(credential, &root, record, *commit, &serials).await? {
