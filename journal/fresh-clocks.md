@@ -51,5 +51,5 @@ Entries that only the clocks call expired do not count towards the limit of 50,0
 
 With acceptance by the local clock, or pruning by the time of day, the whole-node simulation fails in its second schedule with clock faults.
 
-Seed 10386 failed the liveness check because of the simulated operator. It repeated `cluster recover --accept-data-loss` every 4 s, which restarts the seat copies, and at a
-`copy_rate` of 64 KiB/s the system group needed 6.6 s to regain its majority. The documented procedure is to wait. In schedules with clock faults, the operator now waits while copies progress. The limit of 120 s is unchanged.
+Seed 10386 failed the liveness check because the simulated operator repeated `cluster recover --accept-data-loss` every 4 s, which restarted the seat copies, and at a
+`copy_rate` of 64 KiB/s the system group needed 6.6 s to regain its majority. That is [B960](bugs/b960-repeated-recovery-restarts-copies.md).

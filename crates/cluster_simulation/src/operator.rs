@@ -36,11 +36,6 @@ pub async fn describe_cluster(machine: &Machine) -> Result<ClusterStatus> {
     run_command(machine, async |cluster| cluster.membership.describe_cluster().await).await
 }
 
-fn count_copied_repositories(statuses: &[Result<ClusterStatus>]) -> u64 {
-    let nodes = statuses.iter().flatten().flat_map(|status| &status.nodes);
-    nodes.filter_map(|node| Some(node.report.as_ref()?.copied_repository_count)).sum()
-}
-
 impl Simulation {
     pub fn create_cluster(&self) {
         self.record_losses(&self.machines, true);
@@ -158,7 +153,6 @@ impl Simulation {
     /// Starts all nodes, and follows the documented procedures until all of them are ready members.
     pub async fn repair_cluster(&self) -> Result<(), Violation> {
         let (started_at, mut intervened_at) = (Instant::now(), Instant::now());
-        let mut copied_count = u64::MAX;
         loop {
             self.machines.iter().for_each(|machine| machine.start_process(false));
             sleep(POLL_INTERVAL).await;
@@ -173,13 +167,7 @@ impl Simulation {
                     "liveness: the cluster has not settled in {SETTLE_TIMEOUT:?}"
                 )));
             } else if intervened_at.elapsed() >= INTERVENTION_INTERVAL {
-                // Another recovery would restart the seat copies. With the repositories of the retention check, those
-                // can outlast `INTERVENTION_INTERVAL`.
-                let previous_count =
-                    std::mem::replace(&mut copied_count, count_copied_repositories(&statuses));
-                if !self.scenario.has_clock_faults || copied_count <= previous_count {
-                    self.intervene_once(&statuses).await;
-                }
+                self.intervene_once(&statuses).await;
                 intervened_at = Instant::now();
             }
         }

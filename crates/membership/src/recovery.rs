@@ -10,7 +10,7 @@ use refquorum_placement::{ClusterMap, NodeState};
 use refquorum_types::{ClusterVersion, GroupId, NodeId, QUORUM_SIZE, RepositoryId};
 use serde::{Deserialize, Serialize};
 
-use crate::sources::count_intact_seats;
+use crate::sources::{count_intact_seats, has_sufficient_data};
 use crate::{MembershipError, Occupancy, Phase, Registration, Result, SYSTEM_GROUP, State};
 
 /// Each recovery of the system group moves the map version into the next range of this length, to a random offset in
@@ -110,6 +110,25 @@ impl ClusterInventory {
         counts.fold(count_intact_seats(&self.map, group, &holders.clone().collect()), usize::min)
     }
 
+    /// Returns whether the seat copies of an earlier recovery of `group` can complete under the current map.
+    fn has_running_recovery(&self, group: GroupId) -> bool {
+        let map = &*self.map;
+        let can_continue = |node: &NodeId| match self.inventories.get(node) {
+            Some(inventory) => {
+                !map.lost_nodes.contains(node)
+                    && map.get_node(*node).is_some_and(|node| node.storage_id == inventory.storage_id)
+            }
+            None => map.lost_nodes.contains(node),
+        };
+        let holders: BTreeMap<_, _> = (self.inventories.iter())
+            .filter_map(|(node, inventory)| Some((*node, inventory.find_mergeable(map, group)?)))
+            .collect();
+        let mut repositories =
+            holders.values().flat_map(|held| &held.missing_repositories).map(Some).chain([None]);
+        map.list_members(group).iter().all(can_continue)
+            && repositories.all(|repository| has_sufficient_data(map, group, &holders, repository))
+    }
+
     /// Fails unless `group` can be recovered without them.
     fn list_absent_members(&self, group: GroupId) -> Result<BTreeSet<NodeId>> {
         let map = &self.map;
@@ -203,6 +222,17 @@ impl RecoveryPlan {
             .filter(|(_, held)| held.has_repository(repository));
         let is_blocked = count_intact_seats(map, group, &holders.collect()) < QUORUM_SIZE;
         sources.keys().copied().filter(|_| is_blocked).collect()
+    }
+
+    /// Omits the groups whose running recovery would only begin its seat copies again, except `reverted_groups`, whose
+    /// sources have changed. Returns `None` if no group remains.
+    pub fn omit_running_recoveries(mut self, reverted_groups: &BTreeSet<GroupId>) -> Option<Self> {
+        let needs_restart =
+            |group: &GroupId| reverted_groups.contains(group) || !self.cluster.has_running_recovery(*group);
+        self.sources.keys().any(needs_restart).then_some(())?;
+        // While the register of the map is blocked, only a new generation of its group can change the map.
+        self.sources.retain(|group, _| *group == SYSTEM_GROUP || needs_restart(group));
+        Some(self)
     }
 
     /// Returns whether the register of the map is blocked too, so that the new map takes effect without a write.

@@ -17,7 +17,7 @@ use crate::{Credential, Error, RelatedRefsAction, Result};
 
 #[derive(Debug, Serialize)]
 pub struct RecoveryReport {
-    /// The version of the map that contains the recovery, or `None` if nothing was changed.
+    /// The version of the map that contains the recovery, or `None` if it needs none or a confirmation.
     pub map_version: Option<u64>,
     /// The groups with fewer than three intact replicas.
     pub groups: Vec<RecoveredGroup>,
@@ -87,14 +87,14 @@ impl MembershipDriver {
     }
 
     /// Fails if a removed node that is not in `lost_node_names` has offered a later map than `map`. It may have been added
-    /// again, and then has updates that no source has. Nothing proves its map, so this node cannot adopt it.
+    /// again, and then has updates that no source has. No token key of this node has signed that offer.
     fn check_removed_nodes(&self, map: &ClusterMap, lost_node_names: &[String]) -> Result<()> {
         for (node, version) in &*self.refused_offers.lock() {
             let is_lost = lost_node_names.iter().any(|name| NodeId::from_name(name) == *node);
             if *version > map.version && map.removed_nodes.contains(node) && !is_lost {
                 return Err(Error::InvalidRequest(format!(
                     "the removed node with id {node} offers a later map; if it was added \
-                     again, stop all nodes, erase the empty ones again, and start those and it first; otherwise name it as lost"
+                     again, install the current token key file on all nodes; otherwise name it as lost"
                 )));
             }
         }
@@ -156,7 +156,7 @@ impl MembershipDriver {
             (map, plan) =
                 self.plan_recovery(lost_node_names, accepts_data_loss.then_some(generation)).await?;
         }
-        let (groups, DamageReport { unreadable_refs, related_refs }) =
+        let (groups, (DamageReport { unreadable_refs, related_refs }, reverted_groups)) =
             (plan.describe_groups(), damage.unwrap_or_default());
         if accepts_data_loss {
             choice.check_related_refs(&related_refs)?;
@@ -172,6 +172,9 @@ impl MembershipDriver {
         if !accepts_data_loss || report.groups.is_empty() {
             return Ok(report);
         }
+        let Some(plan) = plan.omit_running_recoveries(&reverted_groups) else {
+            return Ok(RecoveryReport { map_version: Some(map.version), ..report });
+        };
         let map_version = if plan.bypasses_register() {
             let map = Arc::new(plan.edit_map(&map, generation)?);
             // The list of a returning disk must not replace one with later revocations.

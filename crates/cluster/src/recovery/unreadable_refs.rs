@@ -286,13 +286,13 @@ impl MembershipDriver {
 
     /// Lists the unreadable refs of the repositories that have no majority and a known damaged object. With
     /// `should_revert`, the sources then forget those values, unless `choice` does not cover their related refs. Returns
-    /// `None` if there is no such repository.
+    /// `None` if there is no such repository, and otherwise also the groups in which a source has reverted a ref.
     pub(crate) async fn check_recovery_sources(
         self: &Arc<Self>,
         plan: &RecoveryPlan,
         should_revert: bool,
         choice: RelatedRefsChoice,
-    ) -> RpcResult<Option<DamageReport>> {
+    ) -> RpcResult<Option<(DamageReport, BTreeSet<GroupId>)>> {
         let (mut report, mut plans) = (DamageReport::default(), BTreeMap::<_, BTreeMap<_, _>>::new());
         let (mut checks, mut pass_count) = (BTreeSet::new(), 0);
         loop {
@@ -310,7 +310,7 @@ impl MembershipDriver {
                 }
             }
             if pass_count > 0 && choice.check_related_refs(&report.related_refs).is_err() {
-                return Ok(Some(report));
+                return Ok(Some((report, BTreeSet::new())));
             }
             // The first pass lets each source repair what another one needs from it.
             if checks.is_empty() || pass_count > usize::from(should_revert) {
@@ -326,9 +326,13 @@ impl MembershipDriver {
                 plans.entry(repository).or_default().insert(node, source_plan);
             }
         }
+        let mut reverted_groups = BTreeSet::new();
         for (repository, plans) in plans.into_iter().filter(|_| should_revert) {
+            if plans.values().any(|plan| !plan.values.is_empty()) {
+                reverted_groups.insert(repository.group);
+            }
             self.apply_reversion_plans(&repository, plan.list_blocked_sources(&repository), plans).await?;
         }
-        Ok((!checks.is_empty()).then_some(report))
+        Ok((!checks.is_empty()).then_some((report, reverted_groups)))
     }
 }

@@ -299,6 +299,61 @@ fn deleted_repository_stays_reachable_if_a_recovery_loses_a_later_deletion() {
     });
 }
 
+/// B764
+#[test]
+fn recovery_keeps_the_order_of_deletions_that_lost_deletions_separate() {
+    run_sequence(&SECOND_NODE_SET, 2, async |simulation| {
+        let (name, mut repositories) = (simulation.find_free_name("stack", 1).await?, Vec::new());
+        for index in 0..4 {
+            let old_name = simulation.create_repository_in_group(&format!("deleted-{index}"), 0).await;
+            repositories.push((simulation.push_commit("east-1", &old_name, true).await?, old_name));
+        }
+        let node_names = simulation.create_images_of_group_1().await;
+        for (index, (_, old_name)) in repositories.iter().enumerate() {
+            // The last deletion has a lower version of the entry than those before the recovery.
+            if index == 3 {
+                simulation.recover_from_images(&node_names, &[]).await;
+            } else {
+                simulation.create_repository("east-1", &name).await?;
+                simulation.send_request("east-1", &name, Request::DeleteRepository).await?;
+            }
+            simulation.rename_repository(old_name, &name).await?;
+            simulation.send_request("east-1", &name, Request::DeleteRepository).await?;
+        }
+        simulation.repair_cluster().await?;
+        for (oid, old_name) in repositories.iter().rev() {
+            simulation.send_request("east-1", &name, Request::UndeleteRepository).await?;
+            simulation.assert_branch(&name, Some(oid)).await?;
+            simulation.rename_repository(&name, old_name).await?;
+        }
+        Ok(())
+    });
+}
+
+/// B960
+#[test]
+fn repeated_recovery_keeps_the_running_seat_copies() {
+    run_sequence(&[], 2, async |simulation| {
+        let oid = simulation.leave_last_push_on_east_1().await?;
+        simulation.start_nodes(&["east-1"]);
+        sleep(REACTION_TIME).await;
+        simulation.network.blocked_requests.lock().push((NodeId::from_name("east-1"), "/export-seat"));
+        let mut lineages = Vec::new();
+        // Only the loss of a source needs another generation.
+        for erased_names in [&[][..], &[], &["west-2"]] {
+            simulation.erase_machines(erased_names);
+            simulation.start_nodes(erased_names);
+            sleep(REACTION_TIME).await;
+            simulation.run_recovery("far-1", &[]).await;
+            lineages.push(describe_cluster(simulation.get_machine("far-1")).await.unwrap().lineage.len());
+        }
+        assert_eq!(lineages, [1, 1, 2]);
+        simulation.network.blocked_requests.lock().clear();
+        simulation.wait_for_status("far-1", "the cluster is settled", |status| status.is_settled).await?;
+        simulation.assert_branch(REPOSITORY, Some(&oid)).await
+    });
+}
+
 #[test]
 fn purge_and_undeletion_wait_for_the_check_of_the_names() {
     for is_purge in [true, false] {
