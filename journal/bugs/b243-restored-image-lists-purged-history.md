@@ -10,5 +10,8 @@
   The replica cannot order such a vote and the purge, so the rule also drops the entry of an update that followed the purge or was within its retention.
   A listing reads three replicas and relies on each voter's entry, so it could then omit a change. That follows from the code, and was not reproduced.
 - **Attempt for both:** the node deleted such an image before its copy. That was undone, because the image can have the only intact copy of an object ([B820](b820-restored-image-is-deleted.md)).
+- **Left to try:** a rolled-back node that merges from three voters needs none of its own votes and entries. It could delete only those, in a group that a release before 0.3.0 has last copied, and keep the registers and objects.
+  A merge from all members or a recovery must keep them, because they can be the only copy, so the bug would remain there.
+  It was not built, because the entries of 0.1.0 also prove a divergence, and keep the objects of the history until the copy has stored those of the sources. By the code, a failed copy could lose both.
 - **Workaround:** repeat `repo gc --retention 0s` after the upgrade. Its count covers every earlier vote and entry.
 - **Test:** `known/restored_image_lists_history_purged_before_upgrade`, which is expected to fail. It shows the case of 0.1.0; that of 0.2.0 needs that release's binary.

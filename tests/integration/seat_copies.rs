@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::harness::*;
 
@@ -62,6 +62,35 @@ fn unreadable_repository_blocks_no_other_and_gets_no_vote() {
     cluster.kill_nodes(&[WEST_2, FAR_1]);
     remote.wait_for_refs(EAST_1);
     local.assert_mirrored_at(&remote.get_url(EAST_1));
+}
+
+/// Shows the open bug B961, and that a purge of the history ends it.
+#[test]
+#[should_panic(expected = "the node does not vote for a repository whose refs are readable")]
+fn rebuilds_a_repository_whose_history_has_an_unreadable_value() {
+    let cluster = TestCluster::start_private(&ARGUMENTS);
+    let (remote, content) = (cluster.create_remote(), generate_random_bytes(200_000));
+    for content in [&content[..], b"replacement"] {
+        let local = GitRepository::create_empty();
+        local.commit_file("file", content);
+        local.run_git(&["-c", "core.compression=0", "push", "--force", &remote.get_url(WEST_1), "main"]);
+        remote.wait_until_converged(WEST_1);
+    }
+    let locations = [EAST_2, WEST_1, WEST_2, FAR_1].map(|node_name| {
+        send_signal(cluster.get_node(node_name).pid.unwrap(), "TERM");
+        cluster.wait_until_stopped(node_name);
+        cluster.restart_nodes(&[node_name]);
+        find_stored_bytes(&cluster, node_name, &content[1000..1016]).unwrap()
+    });
+    for (path, offset) in locations {
+        fs::File::options().write(true).open(path).unwrap().write_all_at(&[0; 16], offset).unwrap();
+    }
+    cluster.erase_nodes(&[EAST_1]);
+    cluster.restart_nodes(&[EAST_1]);
+    let missing_count = cluster.read_node_status(WEST_1, EAST_1)["missing_repository_count"].clone();
+    remote.call_api(WEST_1, "POST", "/gc", &json!({"retention_seconds": 0})).expect_status(200);
+    cluster.wait_until_settled(EAST_1);
+    assert_eq!(missing_count, 0, "the node does not vote for a repository whose refs are readable");
 }
 
 #[test]

@@ -77,6 +77,32 @@ fn bundle_omits_a_value_that_was_erased_before_the_recovery() {
 }
 
 #[test]
+fn bundle_omits_a_value_that_precedes_512_erased_ones() {
+    run_sequence(&[], 1, async |simulation| {
+        let erased_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
+        sleep(REACTION_TIME).await;
+        simulation.get_machine("east-1").create_image();
+        for _ in 0..520 {
+            simulation.push_commit("east-1", REPOSITORY, true).await?;
+        }
+        simulation.erase_garbage().await?;
+        simulation.exclude_east_1(&["east-2", "west-1"]).await;
+        simulation.get_machine("east-1").restore_random_image(Scope::DataDirectory);
+        simulation.settle_cluster().await?;
+        assert!(!simulation.has_bundled_ref(&erased_oid), "the bundle has the erased value");
+        Ok(())
+    });
+}
+
+/// Shows the open bug B963.
+#[test]
+#[should_panic(expected = "the bundle has the erased value")]
+fn bundle_omits_a_value_that_precedes_512_erased_ones_at_cluster_version_7() {
+    super::upgrade::FOUNDING_VERSION.set(refquorum_types::ClusterVersion::V7);
+    bundle_omits_a_value_that_precedes_512_erased_ones();
+}
+
+#[test]
 fn bundle_omits_a_value_whose_entry_was_purged_before_the_erasure() {
     run_sequence(&[], 1, async |simulation| {
         let erased_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;

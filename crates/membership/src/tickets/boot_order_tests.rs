@@ -250,6 +250,18 @@ fn site_reboot_serves_every_group_beside_a_node_that_has_just_failed() {
 
 #[test]
 fn first_machines_keep_their_tickets_until_the_long_timeout() {
+    check_late_boots(ExpiredTimeout::Short);
+}
+
+/// Shows the open bug B962.
+#[test]
+#[should_panic(expected = "has no majority after the late boots")]
+fn first_machines_keep_their_tickets_after_the_long_timeout() {
+    check_late_boots(ExpiredTimeout::Long);
+}
+
+/// `timeout` expires between the boots of the members of the system group and those of the other nodes except one.
+fn check_late_boots(timeout: ExpiredTimeout) {
     let mut model = Model::create_cluster([6, 6, 3], 64);
     let first_nodes = model.map.list_members(SYSTEM_GROUP);
     let mut late_nodes =
@@ -257,7 +269,7 @@ fn first_machines_keep_their_tickets_until_the_long_timeout() {
     let absent_node = late_nodes.remove(0);
     model.shut_down_machines(&Vec::from_iter(first_nodes.iter().chain(&late_nodes).copied()), absent_node);
     first_nodes.iter().for_each(|node| model.boot_machine(*node));
-    model.run_until_stable(ExpiredTimeout::Short);
+    model.run_until_stable(timeout);
 
     let mut timed_out_model = model.clone();
     timed_out_model.run_until_stable(ExpiredTimeout::Long);
@@ -266,6 +278,6 @@ fn first_machines_keep_their_tickets_until_the_long_timeout() {
     late_nodes.iter().for_each(|node| model.boot_machine(*node));
     model.run_until_stable(ExpiredTimeout::None);
     for (group, _) in model.map.iterate_groups() {
-        assert!(model.has_majority(group), "group={} has no majority", group.0);
+        assert!(model.has_majority(group), "group={} has no majority after the late boots", group.0);
     }
 }
