@@ -10,8 +10,8 @@ that name (B4), and libcurl repeats requests by itself (B149). The costs below a
 The receipt joins the [register of the first ref](idempotency.md), which duplicates share. A transaction has no parent time,
 so once that register is full, each keyed transaction asks a majority's archives in one more round trip.
 
-The receipt stays with the repository, so a duplicate with an admin token is executed again in a later repository of that name.
-A receipt beside the name would need a transaction across two groups for every keyed write.
+The receipt stays with the repository, because one beside the name would need a transaction across two groups for every keyed write.
+A later repository of the name [searches the earlier ones](bugs/b454-keyed-duplicate-in-later-repository.md).
 
 ## Catalog operations
 

@@ -10,5 +10,6 @@
 - **No narrower rule:** Agents read and write with one token. libcurl sends no `User-Agent` by default, so it cannot be recognized. Refusing or dropping a write on a reused connection fails the valid writes of other clients.
   An interim response before the commit may be lost with the final one. The repeated request has the same bytes as another client's competing one, whose stale `old_oid` must be rejected.
 - **Rejected option, not built:** An implicit receipt by token and body, with 504 for an equal request. A push can use that (B456), because an advertisement shows that a repetition is new, but nothing precedes a JSON write. So a client could not repeat a change after a reset, and of two workers with one token that create the same ref, the loser would get 504 instead of 409.
+- **Second attempt, emulated:** A constant `Idempotency-Key` is such an implicit receipt. A lock was acquired, acquired by a second worker, released and acquired again, with equal creations of one ref. Without the receipt the statuses were 200, 409, 200, 200. With it, all four were 200, and the ref was absent at the end. With 504 in place of the two false successes, the lock still cannot be acquired again, and the second worker, which reads the ref as a 504 demands, finds its own value there. A shorter lifetime of the receipt only lowers the rate at which a valid program fails. A mandatory key rejects every program that sends none.
 - **What protects users:** `CURLOPT_FRESH_CONNECT`, an idempotency key for commits, or the shipped HAProxy file (B137). Git is not affected (B136).
 - **Test:** `tests/known_bugs/run B149`.

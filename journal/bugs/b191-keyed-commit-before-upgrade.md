@@ -8,4 +8,5 @@
 - **Failed attempt:** Searching the ref's history for an equal commit. It missed one that the history had dropped, and took new requests for duplicates, so it [was removed](b186-new-request-taken-for-duplicate.md).
 - **Cost:** For at most 24 hours, a new keyed commit that recreates or resets such a ref to an old parent needs to be sent without a key. Registers of 0.4.0 look the same, although they have an archive.
 - **Limit:** From the code: a duplicate still commits if its parent was dated in the future, or a later keyed commit has made that parent again, or if an upgraded node has already written the register without the copy.
+- **Rejected options, not built:** Refusing every keyed commit without a receipt closes the first two cases, but stops each busy ref for 24 hours after the upgrade, and returns no result either. A required intermediate release only moves those 24 hours to a release without any protection.
 - **Tests:** `receipts::tests::refuses_a_commit_whose_receipt_an_earlier_release_may_have_discarded`.

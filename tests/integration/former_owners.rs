@@ -7,10 +7,16 @@ use crate::idempotency::send_keyed;
 
 const BRANCH: &str = "refs/heads/work";
 
+fn purge_repository(remote: &Remote) {
+    wait_until("the purge succeeds", || {
+        remote.call_api(EAST_1, "DELETE", "?purge=true", &Value::Null).status < 500
+    });
+}
+
 #[test]
-fn duplicate_gets_the_first_result_after_a_rename_or_a_deletion() {
+fn duplicate_gets_the_first_result_after_a_rename_a_deletion_or_a_purge() {
     let cluster = TestCluster::get_shared();
-    for is_rename in [true, false] {
+    for operation in ["rename", "deletion", "purge"] {
         let remote = cluster.create_remote();
         let base = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "base"));
         let source = remote.create_commit(EAST_1, &build_file_commit(MAIN, Some(&base), "source"));
@@ -38,19 +44,20 @@ fn duplicate_gets_the_first_result_after_a_rename_or_a_deletion() {
                 .expect_status(200);
         }
         let new_name = json!({"name": format!("{}-renamed", remote.name)});
-        match is_rename {
-            true => remote.call_api(EAST_1, "POST", "/rename", &new_name).expect_status(200),
-            false => remote.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204),
-        };
-        let send_new_request = || send_keyed(&remote, WEST_1, "new-key", "POST", "/commits", &requests[0].1);
+        match operation {
+            "rename" => _ = remote.call_api(EAST_1, "POST", "/rename", &new_name).expect_status(200),
+            "deletion" => _ = remote.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204),
+            _ => purge_repository(&remote),
+        }
+        let send_new_request = |key| send_keyed(&remote, WEST_1, key, "POST", "/commits", &requests[0].1);
         assert_eq!(send_requests(FAR_1), expected);
-        send_new_request().expect_status(404);
+        send_new_request("second-key").expect_status(404);
         remote.call_api(EAST_1, "PUT", "", &json!({})).expect_status(201);
         for node_name in [EAST_1, WEST_1] {
             assert_eq!(send_requests(node_name), expected);
         }
         assert!(remote.list_refs(WEST_1).is_empty());
-        send_new_request().expect_status(201);
+        send_new_request("third-key").expect_status(201);
     }
 }
 
@@ -60,10 +67,50 @@ fn purged_owner_blocks_no_keyed_write() {
     let (remote, commit) = (cluster.create_remote(), build_file_commit(MAIN, None, "file"));
     let send_commit = |key| send_keyed(&remote, WEST_1, key, "POST", "/commits", &commit);
     send_commit("key").expect_status(201);
-    wait_until("the purge succeeds", || {
-        remote.call_api(EAST_1, "DELETE", "?purge=true", &Value::Null).status < 500
-    });
-    send_commit("new-key").expect_status(404);
+    purge_repository(&remote);
+    send_commit("second-key").expect_status(404);
     remote.call_api(EAST_1, "PUT", "", &json!({})).expect_status(201);
-    send_commit("new-key").expect_status(201);
+    send_commit("third-key").expect_status(201);
+}
+
+#[test]
+fn key_field_has_a_former_result_only_under_the_name_of_its_commit() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    let renamed = cluster.open_remote(&format!("{}-renamed", remote.name));
+    let send_commit = |remote: &Remote, key: &str| {
+        let mut commit = build_file_commit(&format!("refs/heads/{key}"), None, "file");
+        commit["idempotency_key"] = key.into();
+        remote.call_api(WEST_1, "POST", "/commits", &commit)
+    };
+    let expected = send_commit(&remote, "first").expect_status(201).text;
+    remote.call_api(EAST_1, "POST", "/rename", &json!({"name": renamed.name})).expect_status(200);
+    assert_eq!(send_commit(&remote, "first").expect_status(200).text, expected);
+    assert_eq!(send_commit(&renamed, "first").expect_status(200).text, expected);
+    send_commit(&renamed, "second").expect_status(201);
+    remote.call_api(EAST_1, "PUT", "", &json!({})).expect_status(201);
+    assert_eq!(send_commit(&remote, "first").expect_status(200).text, expected);
+    assert!(remote.list_refs(EAST_1).is_empty());
+    send_commit(&remote, "second").expect_status(201);
+}
+
+#[test]
+fn purged_receipt_survives_a_seat_copy_and_the_loss_of_two_replicas() {
+    let cluster = TestCluster::start_private(&["--set=group_count=4"]);
+    let (remote, commit) = (cluster.create_remote(), build_file_commit(MAIN, None, "file"));
+    let send_commit = |node_name| send_keyed(&remote, node_name, "key", "POST", "/commits", &commit);
+    cluster.kill_nodes(&[WEST_2, FAR_1]);
+    let expected = send_commit(EAST_1).expect_status(201).text;
+    remote.call_api(EAST_1, "DELETE", "?purge=true", &Value::Null).expect_status(504);
+    cluster.restart_nodes(&[WEST_2, FAR_1]);
+    cluster.wait_until_settled(EAST_1);
+    purge_repository(&remote);
+    cluster.erase_nodes(&[WEST_1]);
+    cluster.restart_nodes(&[WEST_1]);
+    cluster.wait_until_settled(WEST_1);
+    remote.call_api(EAST_1, "PUT", "", &json!({})).expect_status(201);
+    cluster.kill_nodes(&[EAST_1, EAST_2]);
+    wait_until("the duplicate is answered", || send_commit(WEST_2).status < 500);
+    assert_eq!(send_commit(WEST_2).expect_status(200).text, expected);
+    assert!(remote.list_refs(WEST_2).is_empty());
 }

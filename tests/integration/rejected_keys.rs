@@ -1,4 +1,4 @@
-//! The rejection of a keyed ref transaction or commit is final. A later attempt stands for a delayed one.
+//! The rejection of a keyed ref transaction, commit or merge is final. A later attempt stands for a delayed one.
 
 use serde_json::{Value, json};
 
@@ -71,4 +71,65 @@ fn rejection_survives_a_seat_copy_and_the_loss_of_two_replicas() {
     remote.wait_until_converged(EAST_1);
     cluster.kill_nodes(&[EAST_1, EAST_2]);
     assert_rejected_key(send_update(&remote, WEST_2, "key", deletion));
+}
+
+#[test]
+fn rejected_merge_has_no_effect_once_its_target_exists() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    let base = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "base"));
+    let source = remote.create_commit(EAST_1, &build_file_commit(MAIN, Some(&base), "source"));
+    let send_merge = |node_name, key, dry_run| {
+        let body =
+            json!({"target": BRANCH, "source_oid": source, "idempotency_key": key, "dry_run": dry_run});
+        remote.call_api(node_name, "POST", "/merges", &body)
+    };
+    for (key, dry_run) in [("key", false), ("key", false), ("other-key", true)] {
+        assert_eq!(send_merge(EAST_1, key, dry_run).expect_error(404), "ref_not_found");
+    }
+    remote.update_refs(EAST_1, &[(BRANCH, None, Some(&base))]).expect_status(200);
+    assert_rejected_key(send_merge(WEST_1, "key", false));
+    assert_eq!(remote.read_ref(WEST_1, BRANCH), Some(base.clone()));
+    send_merge(FAR_1, "other-key", false).expect_status(201);
+}
+
+#[test]
+fn request_has_no_effect_once_its_write_rule_or_limit_is_lifted() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "base"));
+    remote.wait_until_converged(EAST_1);
+    let (agent, commit) =
+        (remote.issue_token(&["refs/heads/*"], 600), build_file_commit(BRANCH, None, "file"));
+    let send_commit = |key| send_keyed(&agent, WEST_1, key, "POST", "/commits", &commit);
+    for (field, value, default, status) in
+        [("read_only", json!(true), json!(false), 403), ("max_stored_size", json!(1), Value::Null, 422)]
+    {
+        remote.call_api(EAST_1, "PATCH", "", &json!({field: value})).expect_status(200);
+        send_commit(field).expect_status(status);
+        remote.call_api(EAST_1, "PATCH", "", &json!({field: default})).expect_status(200);
+        assert_rejected_key(send_commit(field));
+    }
+    send_commit("new-key").expect_status(201);
+}
+
+#[test]
+fn rejected_request_has_no_effect_in_a_later_repository_of_the_name() {
+    let cluster = TestCluster::get_shared();
+    let (remote, commit) = (cluster.create_remote(), build_file_commit(BRANCH, None, "file"));
+    let send_commit = |node_name, key| send_keyed(&remote, node_name, key, "POST", "/commits", &commit);
+    remote.create_commit(EAST_1, &commit);
+    assert_eq!(send_commit(EAST_1, "stale").expect_error(409), "stale_ref");
+    for query in ["", "?purge=true"] {
+        wait_until("the deletion succeeds", || {
+            remote.call_api(EAST_1, "DELETE", query, &Value::Null).status < 500
+        });
+        assert_eq!(send_commit(EAST_1, "missing").expect_error(404), "repository_not_found");
+        remote.call_api(EAST_1, "PUT", "", &json!({})).expect_status(201);
+        for key in ["stale", "missing"] {
+            assert_rejected_key(send_commit(WEST_1, key));
+        }
+        assert!(remote.list_refs(WEST_1).is_empty());
+    }
+    send_commit(FAR_1, "new-key").expect_status(201);
 }

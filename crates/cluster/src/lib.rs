@@ -76,10 +76,10 @@ pub use replica_host::intents::ProxiedWrite;
 pub use replica_host::read_scope::collect_reads;
 pub use repository::audit::UnclonableRef;
 pub use repository::{
-    CatalogRequest, ConfirmedRepository, ForkSource, HistoryCursor, HistoryPage, MAX_BRANCH_TIP_COUNT,
-    PurgeScope, ReceiptOwner, ReceivedTip, RefChange, RefError, RefSnapshot, RefUpdate, RelativeNames,
-    Relatives, RenamedPage, ReplicaDescription, ReplicaState, Repositories, Repository, RepositoryPage,
-    RepositorySettings, Serial, Writer,
+    CatalogRequest, ConfirmedRepository, ForkSource, FormerAttempt, HistoryCursor, HistoryPage, KeyedWrite,
+    MAX_BRANCH_TIP_COUNT, PurgeScope, ReceivedTip, RefChange, RefError, RefSnapshot, RefUpdate,
+    RelativeNames, Relatives, RenamedPage, ReplicaDescription, ReplicaState, Repositories, Repository,
+    RepositoryPage, RepositorySettings, Serial, Writer,
 };
 pub use tables::registers::catalog::{ImportCheckpoint, MutableSettings};
 pub use tables::registers::protected_refs::ProtectedRefs;

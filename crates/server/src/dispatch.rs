@@ -13,7 +13,7 @@ use refquorum_transport::Body;
 use refquorum_types::RepositoryName;
 
 use crate::access::check_admin_route;
-use crate::api::former_owners::find_former_result;
+use crate::api::keyed_writes::find_former_result;
 use crate::api::merges::create_merge;
 use crate::api::{
     archive, audit, cluster, commits, comparison, contents, divergences, events, files, load, log, openapi,
@@ -414,15 +414,10 @@ async fn serve_repository_route(
             return Box::pin(repositories::list_unopened_replicas(call, name, error)).await;
         }
         Err(error @ Error::Cluster(ClusterError::RepositoryNotFound(_))) => {
-            return Box::pin(find_former_result(call, name, route, None)).await?.ok_or(error);
+            return Box::pin(find_former_result(call, name, route)).await?.ok_or(error);
         }
         batch => batch?,
     };
-    if !is_read
-        && let Some(response) = Box::pin(find_former_result(call, name, route, Some(repository))).await?
-    {
-        return Ok(response);
-    }
     if is_read {
         repository.require_read_admission();
     }

@@ -129,15 +129,15 @@ impl Call<'_> {
         self.server.blocking_tasks.run_sized_task(self.body.len(), hash_request).await
     }
 
-    /// Returns the digest of a write to `repository`, if it has the header.
-    pub async fn compute_write_digest(&self, repository: &Repository) -> Result<Option<RequestDigest>> {
-        // A barrier precedes `upgrade_required`, because another node may have executed an earlier attempt.
+    /// Call it before [`Self::compute_digest`] for a write to `repository`. A barrier precedes `upgrade_required`, because
+    /// another node may have executed an earlier attempt.
+    pub async fn confirm_header_version(&self, repository: &Repository) -> Result<()> {
         if self.head.headers.contains_key(IDEMPOTENCY_KEY_HEADER)
             && !self.server.cluster.context.has_version(ClusterVersion::V7)
         {
             repository.confirm_root().await?;
         }
-        self.compute_digest().await
+        Ok(())
     }
 
     pub async fn build_catalog_request(&self) -> Result<CatalogRequest> {

@@ -58,7 +58,8 @@ pub(super) async fn land_batch(cache: &mut BranchCache, mut changes: Vec<QueuedC
                 .for_each(|(change, outcome)| change.send_outcome(outcome));
             return changes;
         }
-        Ok(Err(RefError::Stale { .. })) => return changes,
+        // The next batch finds out whose key is rejected.
+        Ok(Err(RefError::Stale { .. } | RefError::RejectedKey)) => return changes,
         Ok(Err(error)) => convert_rejection(error),
         Err(error) => convert_error(error),
     };
@@ -107,10 +108,15 @@ async fn try_batch(
         // The branch has been rewritten and collected since the read.
         return Ok(Ok(Vec::new()));
     }
-    // Few requests are repetitions, so the first build does not wait for the search.
-    let (earlier_receipts, mut batch) =
-        tokio::join!(biased; search, run_build(&repository, cache, tip, changes, Vec::new()));
-    let earlier_receipts = earlier_receipts?;
+    let key_digests = changes.iter().filter_map(|change| change.request.key_digest).collect();
+    // Few requests are repetitions, so the first build does not wait for the searches.
+    let (earlier_receipts, rejected_keys, mut batch) = tokio::join!(
+        biased;
+        search,
+        repository.find_rejected_keys(key_digests),
+        run_build(&repository, cache, tip, changes, Vec::new())
+    );
+    let (earlier_receipts, mut rejected_keys) = (earlier_receipts?, rejected_keys?);
     if !earlier_receipts.is_empty() {
         drop(batch);
         let are_repetitions: Vec<_> =
@@ -124,7 +130,21 @@ async fn try_batch(
         }
         batch = Ok(rebuilt_batch);
     }
-    commit_batch(&repository, &branch, changes, batch?).await
+    let batch = batch?;
+    // A change that is rejected again keeps the cause of its rejection.
+    rejected_keys.retain(|digest| batch.receipts.iter().any(|receipt| receipt.digest == *digest));
+    if !rejected_keys.is_empty() {
+        let has_rejected_key = |change: &mut QueuedChange| {
+            let request = &change.request;
+            !request.change.is_dry_run
+                && request.key_digest.is_some_and(|digest| rejected_keys.contains(&digest))
+        };
+        for change in changes.extract_if(.., has_rejected_key) {
+            change.send_outcome(convert_rejection(RefError::RejectedKey));
+        }
+        return Ok(Ok(Vec::new()));
+    }
+    commit_batch(&repository, &branch, changes, batch).await
 }
 
 /// Runs [`build_batch`] on a blocking thread.
@@ -221,7 +241,7 @@ fn is_reservation_error(error: &GitError) -> bool {
 fn apply_change(
     context: &NodeContext,
     builder: &mut BatchBuilder<'_>,
-    QueuedChange { request, identity, source, .. }: &QueuedChange,
+    QueuedChange { repository, request, identity, source, .. }: &QueuedChange,
     receipts: &mut Vec<Receipt>,
 ) -> Result<Outcome, MergeError> {
     let tip = builder.get_tip();
@@ -235,7 +255,7 @@ fn apply_change(
     let AppliedChange { oid: new_oid, skipped_oids } =
         builder.add_change(&request.change, &source.unreplicated_oids)?;
     if !request.change.is_dry_run {
-        receipts.push(identity.build_receipt(context, new_oid, receipts));
+        receipts.push(identity.build_receipt(repository, new_oid, receipts));
     }
     Ok(Ok(match (builder.get_tip() != tip).then_some(tip) {
         old_oid if !skipped_oids.is_empty() && context.has_version(ClusterVersion::V8) => {
@@ -288,9 +308,8 @@ async fn commit_batch(
     // All changes of the branch wait for this validation, so it has the priority of the build.
     writer.validation_pool = BlockingPool::NormalPriority;
     let commands = repository.build_landing_commands(branch, &receipts).await?;
-    let results = repository
-        .update_refs_and_registers(&writer, &[update], commands, None, true, Some(PackData::Memory(pack)))
-        .await?;
+    let (key_check, pack) = (branch.build_key_check(&receipts), Some(PackData::Memory(pack)));
+    let results = repository.update_keyed_refs(&writer, &[update], commands, None, key_check, pack).await?;
     if let Some(error) =
         results.into_iter().filter_map(Result::err).min_by_key(|error| *error == RefError::AtomicFailure)
     {

@@ -8,7 +8,7 @@ use super::LandingRequest;
 use super::outcome::{Failure, LandingResult, Outcome};
 use crate::encoding::encode_value;
 use crate::tables::registers::receipts::ReceiptKind;
-use crate::{NodeContext, Receipt, Repository, RequestDigest, Result};
+use crate::{Receipt, Repository, RequestDigest, Result};
 
 pub(super) enum RequestIdentity {
     Keyed(RequestDigest),
@@ -57,7 +57,13 @@ impl RequestIdentity {
     }
 
     /// `other_receipts` are the result of a search for [`Self::list_digests`].
-    pub fn build_receipt(&self, context: &NodeContext, oid: ObjectId, other_receipts: &[Receipt]) -> Receipt {
+    pub fn build_receipt(
+        &self,
+        repository: &Repository,
+        oid: ObjectId,
+        other_receipts: &[Receipt],
+    ) -> Receipt {
+        let context = &repository.repositories.context;
         let (digest, tree, kind) = match *self {
             Self::Keyed(digest) => (digest, oid.kind().null(), ReceiptKind::KeyedLanding),
             Self::Unkeyed { source_digest, full_digest, parameters } => {
@@ -70,7 +76,16 @@ impl RequestIdentity {
                 )
             }
         };
-        Receipt { digest, oid, tree, time: context.estimate_cluster_time(), max_parent_time: None, kind }
+        let name_hash = repository.compute_name_hash().filter(|_| kind == ReceiptKind::KeyedLanding);
+        Receipt {
+            digest,
+            oid,
+            tree,
+            time: context.estimate_cluster_time(),
+            max_parent_time: None,
+            kind,
+            name_hash,
+        }
     }
 }
 

@@ -154,7 +154,7 @@ async fn lands_although_other_receipts_have_reached_their_limit() {
     let (replicas, base) = create_main(&nodes).await;
     let (repository, mut writer) = (&replicas[0], TestNode::build_writer());
     let identity = RequestIdentity::Keyed(RequestDigest::from_bytes(b"key"));
-    let receipt = identity.build_receipt(&nodes[0].cluster.context, base, &[]);
+    let receipt = identity.build_receipt(&replicas[0], base, &[]);
     let value = Value::Data(encode_value(&vec![receipt; 4000]).into());
     for index in 0.. {
         let name = RefName::from_trusted(&format!("refs/.receipts/refs/heads/{index}:"));

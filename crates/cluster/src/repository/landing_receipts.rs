@@ -7,8 +7,9 @@ use refquorum_replication::{Command, Selector, Value};
 use refquorum_types::{ObjectId, RefName};
 
 use super::receipts::build_register_prefix;
+use super::rejected_keys::KeyCheck;
 use crate::encoding::encode_value;
-use crate::tables::registers::receipts::decode_receipts;
+use crate::tables::registers::receipts::{ReceiptKind, decode_receipts};
 use crate::{Receipt, Repository, RequestDigest, Result};
 
 const REGISTER_SUFFIX: &str = ":landings";
@@ -27,12 +28,22 @@ pub(crate) struct BranchState {
     pub tip: Option<ObjectId>,
     register_name: RefName,
     register_value: Option<Value>,
+    register_version: u64,
 }
 
 impl BranchState {
     /// Returns whether no batch has committed between the two snapshots.
     pub fn has_same_batch(&self, other: &Self) -> bool {
         self.register_value == other.register_value
+    }
+
+    /// Returns the check of the keys of `receipts`, for which a search after this snapshot has found no rejection.
+    pub fn build_key_check(&self, receipts: &[Receipt]) -> KeyCheck {
+        let keyed_receipts = receipts.iter().filter(|receipt| receipt.kind == ReceiptKind::KeyedLanding);
+        KeyCheck {
+            digests: keyed_receipts.map(|receipt| receipt.digest).collect(),
+            searched_register: Some((self.register_name.clone(), self.register_version)),
+        }
     }
 }
 
@@ -44,6 +55,7 @@ impl Repository {
         let register_value = snapshot.0.get_value(register_name.as_str()).cloned();
         Ok(BranchState {
             tip: snapshot.get_ref(branch.as_str()).map(|target| target.oid),
+            register_version: snapshot.0.get_version(register_name.as_str()),
             register_name,
             register_value,
         })

@@ -169,7 +169,15 @@ mod tests {
         // The clocks were set back between the executions.
         let build_receipt = |version: u64| {
             let (oid, time) = (ObjectFormat::Sha1.to_hash_kind().null(), now - Duration::from_secs(version));
-            Receipt { digest, oid, tree: oid, time, max_parent_time: None, kind: ReceiptKind::Update }
+            Receipt {
+                digest,
+                oid,
+                tree: oid,
+                time,
+                max_parent_time: None,
+                kind: ReceiptKind::Update,
+                name_hash: None,
+            }
         };
         for (node, versions) in nodes.iter().zip([&[1_u64][..], &[1], &[1, 2], &[1, 2], &[1, 2]]) {
             let (storage, mut batch) = (&node.cluster.context.storage, StateBatch::new());

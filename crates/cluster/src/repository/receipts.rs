@@ -10,10 +10,11 @@ use refquorum_git::{BuiltCommit, PackData};
 use refquorum_replication::{Command, Guard, Registers, Value};
 use refquorum_types::{ClusterVersion, RefName};
 
+use super::rejected_keys::KeyCheck;
 use crate::encoding::{decode_for_update, encode_value};
 use crate::tables::registers::receipts::{
     MAX_RECEIPTS_PER_REF, RECEIPT_PREFIX, RECEIPT_RETENTION, Receipt, ReceiptKind, RequestDigest,
-    convert_to_unix_seconds, decode_receipts, list_next_evictions,
+    convert_to_unix_seconds, decode_receipts, hash_repository_name, list_next_evictions,
 };
 use crate::{Error, RefError, RefUpdate, Repository, Result, Writer};
 
@@ -122,6 +123,14 @@ fn find_final_result(
 }
 
 impl Repository {
+    /// Returns the `name_hash` of a new receipt. A node of release 0.7.0 cannot update a register that has one.
+    pub(crate) fn compute_name_hash(&self) -> Option<u32> {
+        self.repositories
+            .context
+            .has_version(ClusterVersion::V8)
+            .then(|| hash_repository_name(self.get_name()))
+    }
+
     /// Looks for a receipt without a barrier. A receipt that is found is committed. An absence is current
     /// after [`Self::read_all_refs`].
     pub fn find_local_receipt(&self, name: &RefName, digest: RequestDigest) -> Result<Option<Receipt>> {
@@ -156,7 +165,7 @@ impl Repository {
 
     /// Applies `updates`, of which there is at least one, and stores a receipt with the first ref, atomically. `commit`
     /// is that ref's new value if the request has built it. Changes nothing and returns the earlier receipt if that
-    /// ref has one with `digest`. A rejection is [final](super::rejected_keys) for all attempts.
+    /// ref has one with `digest`. A rejection concerns only this attempt until [`Self::finalize_rejection`].
     pub async fn update_refs_once(
         &self,
         writer: &Writer,
@@ -182,8 +191,9 @@ impl Repository {
             time,
             max_parent_time: Some(parent_time),
             kind: ReceiptKind::Update,
+            name_hash: self.compute_name_hash(),
         };
-        let (name, mut is_final) = (build_register_name(&update.name), false);
+        let name = build_register_name(&update.name);
         let mut rejection: Option<RefRejection> = None;
         loop {
             // The update fails unless the register of receipts is as in this snapshot.
@@ -202,13 +212,8 @@ impl Repository {
             if commit.is_some() {
                 check_discarded_receipts(&registers, update, parent_time, time)?;
             }
-            if let Some((index, error)) = &rejection {
-                if is_final || !error.needs_mark() {
-                    return Ok(Err((*index, error.clone())));
-                }
-                Box::pin(self.prevent_later_attempts(updates, digest)).await?;
-                is_final = true;
-                continue;
+            if let Some(rejection) = rejection {
+                return Ok(Err(rejection));
             }
             let expected = registers.get_value(name.as_str());
             let mut commands = self.sweep_receipts(&registers, &name).await?;
@@ -224,7 +229,8 @@ impl Repository {
             let guard =
                 Guard { expected: registers.get_value(hashed_name.as_str()).cloned(), name: hashed_name };
             let pack = commit.as_ref().map(|commit| PackData::Memory(commit.pack.clone()));
-            let results = self.update_keyed_refs(writer, updates, commands, guard, digest, pack).await?;
+            let keys = KeyCheck { digests: vec![digest], searched_register: None };
+            let results = self.update_keyed_refs(writer, updates, commands, Some(guard), keys, pack).await?;
             match find_final_result(results, updates.len()) {
                 // The rejection has made the local receipts current, so they are checked once more.
                 Some(Err(error)) => rejection = Some(error),
@@ -253,8 +259,15 @@ mod tests {
             (build_register_name(&RefName::from_trusted(name)), ObjectFormat::Sha1.to_hash_kind().null());
         let digest = RequestDigest::from_bytes(&request.to_le_bytes());
         let time = UNIX_EPOCH + Duration::from_hours(hours);
-        let receipt =
-            Receipt { digest, oid, tree: oid, time, max_parent_time: None, kind: ReceiptKind::Update };
+        let receipt = Receipt {
+            digest,
+            oid,
+            tree: oid,
+            time,
+            max_parent_time: None,
+            kind: ReceiptKind::Update,
+            name_hash: None,
+        };
         if decode_receipts(registers.get(&name)).unwrap().iter().any(|other| other.digest == digest) {
             return false;
         }
@@ -299,6 +312,7 @@ mod tests {
             time,
             max_parent_time: None,
             kind: ReceiptKind::Update,
+            name_hash: None,
         };
         let expiry = time + RECEIPT_RETENTION;
         assert!(
@@ -332,6 +346,7 @@ mod tests {
             time,
             max_parent_time: None,
             kind: ReceiptKind::Update,
+            name_hash: None,
         };
         let receipts = vec![receipt; size.div_ceil(encode_value(&receipt).len())];
         Command { name, expected: None, new: Some(Value::Data(encode_value(&receipts).into())) }

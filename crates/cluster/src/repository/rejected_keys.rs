@@ -1,100 +1,149 @@
-//! Makes the rejection of a keyed update of refs final for all of its attempts. Needs cluster version 8.
+//! Makes the rejection of a keyed ref transaction, commit or merge final for all of its attempts. Needs cluster version 8.
 //!
 //! A rejected attempt stores a mark in the [archive](crate::tables::receipt_archive) of a majority. Every attempt takes
 //! the snapshot of its transaction, and then searches a majority for that mark. One that misses it therefore has a
 //! snapshot from before the mark, and cannot commit once one of its registers has changed. After the mark, the rejected
 //! attempt reads the refs. If they conflict with the update, such a change has happened, and otherwise it rewrites the
 //! register of the receipts. Only then does it look for the receipt. So the losers of a race write no register.
+//!
+//! That read also confirms the name, so a [later owner](super::catalog::receipt_owners) of the name finds the mark.
 
 use std::sync::Arc;
 
 use futures_util::StreamExt;
-use refquorum_replication::{Command, Selector, UpdateRequest};
+use refquorum_replication::{Command, Registers, Selector, UpdateRequest};
 use refquorum_storage::{SpaceUse, StateBatch};
-use refquorum_types::{ClusterVersion, NodeId, QUORUM_SIZE, RepositoryId};
+use refquorum_types::{ClusterVersion, NodeId, QUORUM_SIZE, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use super::Repositories;
+use super::landing_receipts::build_landing_register_name;
 use super::receipts::build_register_name;
 use crate::rpc::{Rpc, RpcResult};
 use crate::tables::receipt_archive::{add_rejection, build_rejection_key};
-use crate::{Credential, Error, RefError, RefUpdate, Repository, RequestDigest, Result, Writer};
+use crate::{Credential, Error, Receipt, RefError, RefUpdate, Repository, RequestDigest, Result, Writer};
 
-/// Asks a voter whether it has the mark of a rejected request. With `stores_mark`, it first stores one durably.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct ExchangeRejection {
-    repository: RepositoryId,
-    digest: RequestDigest,
-    stores_mark: bool,
+/// Identifies a ref transaction, commit or merge that has an idempotency key.
+#[derive(Clone)]
+pub struct KeyedWrite {
+    pub digest: RequestDigest,
+    /// The first ref of a transaction, the ref of a commit, or the target of a merge.
+    pub ref_name: RefName,
+    pub is_landing: bool,
 }
 
-impl Rpc for ExchangeRejection {
-    const PATH: &'static str = "/exchange-rejection";
-    type Service = Repositories;
-    type Response = bool;
+impl KeyedWrite {
+    /// Returns the name of the register of receipts, which the transaction of every attempt writes.
+    pub(super) fn build_register_name(&self) -> RefName {
+        (if self.is_landing { build_landing_register_name } else { build_register_name })(&self.ref_name)
+    }
+}
 
-    async fn execute(self, repositories: &Arc<Repositories>, _caller: NodeId) -> RpcResult<bool> {
+/// The keys of one transaction, none of which may have a mark.
+#[derive(Default)]
+pub(crate) struct KeyCheck {
+    pub digests: Vec<RequestDigest>,
+    /// The register of their receipts, and its version before a search that has found no mark.
+    pub searched_register: Option<(RefName, u64)>,
+}
+
+/// Asks a voter which of `digests` have the mark of a rejection. With `stores_marks`, it first stores the marks durably.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ExchangeRejections {
+    repository: RepositoryId,
+    digests: Vec<RequestDigest>,
+    stores_marks: bool,
+}
+
+impl Rpc for ExchangeRejections {
+    const PATH: &'static str = "/exchange-rejections";
+    type Service = Repositories;
+    type Response = Vec<RequestDigest>;
+
+    async fn execute(self, repositories: &Arc<Repositories>, _caller: NodeId) -> RpcResult<Self::Response> {
         let Repositories { context, replicas, .. } = &**repositories;
         let (storage, repository) = (&context.storage, &self.repository);
         let handle = replicas.open_voting_replica(repository).await?;
         storage.wait_until_indexed(storage.get_recovered_position()).await;
-        let has_mark = storage.get_state(repository, &build_rejection_key(self.digest))?.is_some();
-        if self.stores_mark && !has_mark {
+        let (mut marked_digests, mut batch) = (Vec::new(), StateBatch::new());
+        for digest in self.digests {
+            let has_mark = storage.get_state(repository, &build_rejection_key(digest))?.is_some();
+            if self.stores_marks && !has_mark {
+                add_rejection(&mut batch, digest, context);
+            }
+            marked_digests.extend((has_mark || self.stores_marks).then_some(digest));
+        }
+        if !batch.is_empty() {
             if handle.transfer.gate.is_deleted() || !storage.get_disk_space().has_room(0, SpaceUse::RefUpdate)
             {
                 return Err(
                     "the repository is deleted, or the disk has no space for the mark of a rejection".into(),
                 );
             }
-            let mut batch = StateBatch::new();
-            add_rejection(&mut batch, self.digest, context);
             storage.wait_until_indexed(storage.append_batch(repository, batch)).await;
         }
-        // A node that has lost its seat meanwhile may have removed the mark.
+        // A node that has lost its seat meanwhile may have removed a mark.
         replicas.open_voting_replica(repository).await?;
-        Ok(has_mark || self.stores_mark)
-    }
-}
-
-impl RefError {
-    /// Returns whether the error must be made final. A write rule or a size limit concerns only one attempt, because it
-    /// also prevents the rewrite of a register. The remaining errors fail every attempt.
-    pub(super) fn needs_mark(&self) -> bool {
-        use RefError::*;
-        matches!(
-            self,
-            Stale { .. } | NameConflict { .. } | MissingObject { .. } | DeletesDefaultBranch | RejectedKey
-        )
+        Ok(marked_digests)
     }
 }
 
 impl Repository {
-    async fn exchange_rejection(&self, digest: RequestDigest, stores_mark: bool) -> Result<bool> {
-        let request = ExchangeRejection { repository: self.handle.id.clone(), digest, stores_mark };
+    async fn exchange_rejections(
+        &self,
+        digests: Vec<RequestDigest>,
+        stores_marks: bool,
+    ) -> Result<Vec<RequestDigest>> {
+        let request = ExchangeRejections { repository: self.handle.id.clone(), digests, stores_marks };
         let responses = self.repositories.call_all_voters(self.handle.id.group, request);
-        let marks: Vec<_> = responses.take(QUORUM_SIZE).collect().await;
-        if marks.len() < QUORUM_SIZE {
-            let action = if stores_mark { "stored the rejection" } else { "searched for a rejection" };
+        let responses: Vec<_> = responses.take(QUORUM_SIZE).collect().await;
+        if responses.len() < QUORUM_SIZE {
+            let action = if stores_marks { "stored the rejection" } else { "searched for a rejection" };
             let cause = format!("fewer than {QUORUM_SIZE} replicas {action} of the idempotency key");
             return Err(self.repositories.context.build_no_quorum_error(cause));
         }
-        Ok(marks.contains(&true))
+        Ok(responses.concat())
     }
 
-    /// Returns whether an attempt with `digest` may have been rejected. Call it after the snapshot of a transaction.
-    pub(super) async fn has_rejected_attempt(&self, digest: RequestDigest) -> Result<bool> {
-        let may_have_marks = self.repositories.context.has_prepared_version(ClusterVersion::V8);
-        Ok(may_have_marks && Box::pin(self.exchange_rejection(digest, false)).await?)
-    }
-
-    /// Ensures that no attempt of `updates` with `digest` commits from now on. Afterwards, this replica has or has evicted
-    /// the receipt of one that has committed.
-    pub async fn prevent_later_attempts(&self, updates: &[RefUpdate], digest: RequestDigest) -> Result<()> {
-        if !self.repositories.context.has_version(ClusterVersion::V8) {
-            return Ok(());
+    /// Returns those of `digests` of which an attempt may have been rejected.
+    pub(crate) async fn find_rejected_keys(&self, digests: Vec<RequestDigest>) -> Result<Vec<RequestDigest>> {
+        if digests.is_empty() || !self.repositories.context.has_prepared_version(ClusterVersion::V8) {
+            return Ok(Vec::new());
         }
-        self.exchange_rejection(digest, true).await?;
-        let name = build_register_name(&updates[0].name);
+        Box::pin(self.exchange_rejections(digests, false)).await
+    }
+
+    /// Returns whether a transaction with the snapshot `registers` must not be proposed.
+    pub(super) async fn has_rejected_key(&self, check: &KeyCheck, registers: &Registers) -> Result<bool> {
+        let is_unchanged =
+            |(name, version): &(RefName, u64)| registers.get_version(name.as_str()) == *version;
+        Ok(!check.searched_register.as_ref().is_some_and(is_unchanged)
+            && !self.find_rejected_keys(check.digests.clone()).await?.is_empty())
+    }
+
+    /// Ensures that no attempt of `write` commits from now on, and returns the receipt of one that has committed in this
+    /// repository. `updates` are empty, or those of `write` if a conflict with the refs has caused its rejection.
+    pub async fn finalize_rejection(
+        &self,
+        write: &KeyedWrite,
+        updates: &[RefUpdate],
+    ) -> Result<Option<Receipt>> {
+        if self.repositories.context.has_version(ClusterVersion::V8) {
+            self.prevent_later_attempts(write, updates).await?;
+        } else {
+            self.read_refs([Selector::Name(write.build_register_name())]).await?;
+        }
+        if write.is_landing {
+            let branch = self.read_branch_state(&write.ref_name).await?;
+            return Ok(self.find_landing_receipts(&branch, vec![write.digest]).await?.first().copied());
+        }
+        self.find_any_receipt(&write.ref_name, write.digest).await
+    }
+
+    /// Afterwards, this replica has or has evicted the receipt of an attempt that has committed.
+    async fn prevent_later_attempts(&self, write: &KeyedWrite, updates: &[RefUpdate]) -> Result<()> {
+        self.exchange_rejections(vec![write.digest], true).await?;
+        let name = write.build_register_name();
         let names = updates.iter().map(|update| &update.name).chain([&name]);
         let registers = self.read_refs(Vec::from_iter(names.cloned().map(Selector::Name))).await?.0;
         let commands = updates.iter().map(RefUpdate::build_command).collect();
@@ -118,7 +167,7 @@ impl Repository {
 
 #[cfg(test)]
 mod tests {
-    use refquorum_types::RefName;
+    use refquorum_replication::{UpdateOutcome, Value};
 
     use super::*;
     use crate::test_node::TestNode;
@@ -133,9 +182,49 @@ mod tests {
         let stale_oid = repository.get_object_format().to_hash_kind().null();
         for (old_oid, expected) in [(Some(stale_oid), false), (None, true)] {
             let (version, update) = (get_version(), RefUpdate { name: name.clone(), old_oid, new_oid: None });
-            repository.prevent_later_attempts(&[update], digest).await.unwrap();
+            let write = KeyedWrite { digest, ref_name: name.clone(), is_landing: false };
+            assert_eq!(repository.finalize_rejection(&write, &[update]).await.unwrap(), None);
             assert_eq!(get_version() > version, expected, "old_oid={old_oid:?}");
-            assert!(repository.has_rejected_attempt(digest).await.unwrap());
+            assert!(repository.find_rejected_keys(vec![digest]).await.unwrap().contains(&digest));
         }
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn fails_a_batch_whose_key_was_rejected_after_its_search() {
+        let nodes = TestNode::start_cluster().await;
+        let repository = &TestNode::create_repository(&nodes).await[0];
+        let (ref_name, digest) = (RefName::from_trusted("refs/heads/a"), RequestDigest::from_bytes(b""));
+        let write = KeyedWrite { digest, ref_name, is_landing: true };
+        let name = write.build_register_name();
+        let version = repository.handle.get_registers().get_version(name.as_str());
+        let check = KeyCheck { digests: vec![digest], searched_register: Some((name.clone(), version)) };
+        repository.finalize_rejection(&write, &[]).await.unwrap();
+        let command = Command { name, expected: None, new: Some(Value::Data("receipts".into())) };
+        let results = repository
+            .update_keyed_refs(&TestNode::build_writer(), &[], vec![command], None, check, None)
+            .await;
+        assert_eq!(results.unwrap(), [Err(RefError::RejectedKey)]);
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn finalizes_a_rejection_at_the_size_limit() {
+        let nodes = TestNode::start_cluster_with(async |mut config| {
+            config.limits.max_refs_size = 8 << 20;
+            crate::Cluster::start_node(config).await.unwrap()
+        })
+        .await;
+        let repository = &TestNode::create_repository(&nodes).await[0];
+        let (name, new) = (RefName::from_trusted("refs/.filler"), Some(Value::Data(vec![0; 8 << 20].into())));
+        let commands = vec![Command { name, expected: None, new }];
+        let request = UpdateRequest { commands, ignores_size_limit: true, ..UpdateRequest::default() };
+        let outcome = repository.repositories.replicas.update_registers(&repository.handle, request).await;
+        assert_eq!(outcome, UpdateOutcome::Committed);
+        let (ref_name, digest) = (RefName::from_trusted("refs/heads/a"), RequestDigest::from_bytes(b""));
+        let updates = [RefUpdate { name: ref_name.clone(), old_oid: None, new_oid: None }];
+        let result =
+            repository.update_refs_once(&TestNode::build_writer(), &updates, None, digest).await.unwrap();
+        assert!(matches!(result, Err((_, RefError::TooManyRefs { .. }))), "result={result:?}");
+        let write = KeyedWrite { digest, ref_name, is_landing: false };
+        assert_eq!(repository.finalize_rejection(&write, &[]).await.unwrap(), None);
     }
 }

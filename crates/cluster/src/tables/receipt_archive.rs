@@ -5,20 +5,24 @@
 //! batch of landings is always full, and the next batch evicts all of its receipts.
 //!
 //! The table also has the marks of rejected requests, which their coordinator stores on a majority.
+//!
+//! A purge or an expiry removes all registers of a repository. A replica then archives the receipts of each in one row
+//! without a ref name, from which the next owner of the repository's name answers a duplicate.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use refquorum_replication::{Record, Register};
+use refquorum_replication::{Record, Register, SeatCopy};
 use refquorum_storage::StateBatch;
 use refquorum_types::{ClusterVersion, ObjectFormat, RefName, RepositoryId, RepositoryKey};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::keys::{RECEIPT_ENTRY_PREFIX as ENTRY_PREFIX, RECEIPT_INDEX_PREFIX as INDEX_PREFIX};
-use super::registers::receipts::{ReceiptKind, list_next_evictions};
-use super::{DerivedTable, ReplicaView, Row, RowRange, RowSummary, Snapshots, Step};
+use super::registers::catalog::{ROOT_NAME, is_deletion_marker};
+use super::registers::receipts::{RECEIPT_PREFIX, ReceiptKind, decode_receipts, list_next_evictions};
+use super::{DerivedTable, ReplicaView, Row, RowRange, RowSummary, Snapshots, Step, find_newest_register};
 use crate::encoding::{decode_value, encode_value};
 use crate::retention::{Observation, RunningTime};
 use crate::{NodeContext, Receipt, RequestDigest};
@@ -36,6 +40,9 @@ pub(crate) struct ArchiveEntry {
     pub receipt: Receipt,
     #[serde(with = "refquorum_types::added_field")]
     observed_at: RunningTime,
+    /// All keyed receipts of a register that a purge has removed, or none for another entry. Needs cluster version 8.
+    #[serde(with = "refquorum_types::added_field")]
+    purged_receipts: Vec<Receipt>,
 }
 
 impl ArchivePosition {
@@ -67,10 +74,53 @@ pub(crate) fn build_rejection_key(digest: RequestDigest) -> Vec<u8> {
 
 pub(crate) fn add_rejection(batch: &mut StateBatch, digest: RequestDigest, context: &NodeContext) {
     let (oid, time) = (ObjectFormat::Sha1.to_hash_kind().null(), context.estimate_cluster_time());
-    let receipt =
-        Receipt { digest, oid, tree: oid, time, max_parent_time: None, kind: ReceiptKind::Rejection };
+    let receipt = Receipt {
+        digest,
+        oid,
+        tree: oid,
+        time,
+        max_parent_time: None,
+        kind: ReceiptKind::Rejection,
+        name_hash: None,
+    };
     let observed_at = context.get_running_time();
-    ArchiveEntry { position: REJECTION_POSITION, receipt, observed_at }.add_to_batch(batch, observed_at);
+    ArchiveEntry { position: REJECTION_POSITION, receipt, observed_at, purged_receipts: Vec::new() }
+        .add_to_batch(batch, observed_at);
+}
+
+/// No name has a NUL, so no evicted receipt has this position.
+fn build_purged_position(register_name: &RefName, version: u64) -> ArchivePosition {
+    ArchivePosition { register_hash: xxh3_128(format!("{register_name}\0").as_bytes()), version }
+}
+
+/// Returns the receipts of `digest` that `replica` has in the register `register_name` or in its archive, newest first. Blocks.
+pub(crate) fn find_stored_receipts(
+    replica: &ReplicaView<'_>,
+    register_name: &RefName,
+    digest: RequestDigest,
+) -> io::Result<Vec<Receipt>> {
+    let value = replica.registers.get_value(register_name.as_str());
+    let mut receipts = decode_receipts(value).map_err(io::Error::other)?;
+    for prefix in [build_purged_position(register_name, 0).build_prefix(), build_index_prefix(digest)] {
+        for (_, value) in
+            replica.storage.scan_state(replica.repository, &prefix, None, usize::MAX)?.iter().rev()
+        {
+            let ArchiveEntry { receipt, purged_receipts, .. } = decode_value(value)?;
+            receipts.extend(if purged_receipts.is_empty() { vec![receipt] } else { purged_receipts });
+        }
+    }
+    receipts.retain(|receipt| receipt.digest == digest);
+    Ok(receipts)
+}
+
+/// Returns whether the archive of a permanently deleted repository keeps its rows until they expire.
+pub(crate) fn keeps_purged_receipts(context: &NodeContext) -> bool {
+    context.has_prepared_version(ClusterVersion::V8)
+}
+
+fn is_purged(snapshots: Snapshots<'_>) -> bool {
+    find_newest_register(snapshots, ROOT_NAME.as_str())
+        .is_some_and(|root| is_deletion_marker(&ROOT_NAME, root.value.as_ref()))
 }
 
 impl ArchiveEntry {
@@ -79,8 +129,18 @@ impl ArchiveEntry {
         list_next_evictions(name, register.value.as_ref()).into_iter().map(|receipt| {
             let register_hash = xxh3_128(name.as_str().as_bytes());
             let position = ArchivePosition { register_hash, version: register.version };
-            Self { position, receipt, observed_at: RunningTime::default() }
+            Self { position, receipt, observed_at: RunningTime::default(), purged_receipts: Vec::new() }
         })
+    }
+
+    /// Returns `None` unless `register` has keyed receipts.
+    fn from_purged_register(name: &RefName, register: &Register) -> Option<Self> {
+        let value = register.value.as_ref().filter(|_| name.as_str().starts_with(RECEIPT_PREFIX));
+        let mut purged_receipts = decode_receipts(value).ok()?;
+        purged_receipts.retain(|receipt| receipt.kind != ReceiptKind::Landing);
+        let receipt = *purged_receipts.first()?;
+        let position = build_purged_position(name, register.version);
+        Some(Self { position, receipt, observed_at: RunningTime::default(), purged_receipts })
     }
 
     /// The index key has the version, because a request can commit again after its receipt has expired.
@@ -88,6 +148,8 @@ impl ArchiveEntry {
     fn build_keys(&self) -> Vec<Vec<u8>> {
         if self.receipt.kind == ReceiptKind::Rejection {
             return vec![build_rejection_key(self.receipt.digest)];
+        } else if !self.purged_receipts.is_empty() {
+            return vec![self.position.build_key()];
         }
         let index_key = [&build_index_prefix(self.receipt.digest)[..], &self.position.version.to_be_bytes()];
         let mut entry_key = self.position.build_key();
@@ -113,13 +175,39 @@ impl DerivedTable for ReceiptTable {
     }
 
     fn record_step(&self, batch: &mut StateBatch, step: &Step<'_>) {
+        let has_deletion_marker = |record: &Record| matches!(record, Record::Register { name, new: Some(new), .. } if is_deletion_marker(name, new.register.value.as_ref()));
+        let is_purge = step.records.iter().any(has_deletion_marker) && keeps_purged_receipts(step.context);
+        let mut add_entry = |entry: ArchiveEntry| entry.add_to_batch(batch, step.context.get_running_time());
         for record in step.records {
-            if let Record::Register { name, new: Some(new), .. } = record {
-                for entry in ArchiveEntry::iterate_entries(name, &new.register) {
-                    entry.add_to_batch(batch, step.context.get_running_time());
+            match record {
+                Record::Register { name, new: Some(new), .. } => {
+                    ArchiveEntry::iterate_entries(name, &new.register).for_each(&mut add_entry)
                 }
+                Record::Register { name, old: Some(old), new: None } if is_purge => {
+                    ArchiveEntry::from_purged_register(name, &old.register)
+                        .into_iter()
+                        .for_each(&mut add_entry)
+                }
+                _ => {}
             }
         }
+    }
+
+    /// A source may have the registers of a purge that only another source has applied.
+    fn list_voted_rows(
+        &self,
+        copy: &SeatCopy,
+        snapshots: Snapshots<'_>,
+        context: &NodeContext,
+    ) -> io::Result<Vec<Row>> {
+        if !keeps_purged_receipts(context) || !is_purged(snapshots) {
+            return Ok(Vec::new());
+        }
+        let entries = copy
+            .registers
+            .iter()
+            .filter_map(|(name, register)| ArchiveEntry::from_purged_register(name, register));
+        Ok(entries.map(|entry| (entry.position.build_key(), encode_value(&entry))).collect())
     }
 
     fn summarize_row(&self, (_, value): &Row) -> io::Result<RowSummary> {
@@ -161,6 +249,9 @@ impl DerivedTable for ReceiptTable {
         is_incremental: bool,
         context: &NodeContext,
     ) -> Vec<RowRange> {
+        if keeps_purged_receipts(context) && is_purged((handle, copies)) {
+            return vec![RowRange::from_prefix(handle.get_id(), ENTRY_PREFIX.to_vec())];
+        }
         let local = handle.get_registers();
         let positions = copies.iter().flat_map(|copy| &copy.registers).filter_map(|(name, register)| {
             let version = if is_incremental { local.get_version(name.as_str()) } else { 0 };
@@ -190,7 +281,7 @@ mod tests {
     use crate::test_node::TestNode;
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    async fn prunes_only_expired_receipts_unless_the_repository_is_deleted() {
+    async fn prunes_only_expired_receipts_and_schedules_a_collection_only_for_a_deleted_repository() {
         let nodes = TestNode::start_cluster().await;
         let replicas = TestNode::create_repository(&nodes).await;
         wait_for_all_voters(&replicas).await;
@@ -208,25 +299,28 @@ mod tests {
                     time,
                     max_parent_time: None,
                     kind: ReceiptKind::Update,
+                    name_hash: None,
                 };
                 let position = ArchivePosition { register_hash: 0, version };
                 let observed_at = build_start_time(
                     context,
                     if index < version { RECEIPT_RETENTION } else { Duration::ZERO },
                 );
-                ArchiveEntry { position, receipt, observed_at }.add_to_batch(&mut batch, observed_at);
+                ArchiveEntry { position, receipt, observed_at, purged_receipts: Vec::new() }
+                    .add_to_batch(&mut batch, observed_at);
             }
             context.storage.wait_until_indexed(context.storage.append_batch(&repository, batch)).await;
         }
         let Repositories { context, collector, .. } = &*nodes[0].cluster.repositories;
-        for (is_deleted, expected) in [(false, &[0, 2, 0, 2][..]), (true, &[])] {
+        for is_deleted in [false, true] {
             collector.prune_receipt_archive(&repository, is_deleted).await.unwrap();
+            context.storage.wait_until_indexed(context.storage.get_last_position()).await;
             let page = context.storage.scan_state(&repository, b"k", None, usize::MAX).unwrap();
             let entries = page.iter().map(|(_, value)| decode_value::<ArchiveEntry>(value).unwrap());
-            assert_eq!(entries.map(|entry| entry.position.version).collect::<Vec<_>>(), expected);
+            assert_eq!(entries.map(|entry| entry.position.version).collect::<Vec<_>>(), [0, 2, 0, 2]);
+            let collections =
+                context.storage.list_due_collections(now + 2 * RECEIPT_RETENTION, None, 10).unwrap();
+            assert_eq!(collections.iter().any(|collection| collection.repository == repository), is_deleted);
         }
-        let collections =
-            context.storage.list_due_collections(now + 2 * RECEIPT_RETENTION, None, 10).unwrap();
-        assert!(collections.iter().all(|collection| collection.repository != repository));
     }
 }

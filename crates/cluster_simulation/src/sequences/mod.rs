@@ -9,6 +9,7 @@ mod endorsements;
 mod events;
 mod excluded_bundles;
 mod forks;
+mod name_duplicates;
 mod recovery;
 mod ref_duplicates;
 mod renames;

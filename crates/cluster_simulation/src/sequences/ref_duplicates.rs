@@ -4,8 +4,11 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use futures_util::future::{join, join_all};
-use refquorum_cluster::{Cluster, RefUpdate, RequestDigest, Writer};
+use refquorum_cluster::{
+    Cluster, Error, KeyedWrite, LandingRequest, LandingResult, LostNodes, RefUpdate, RequestDigest, Writer,
+};
 use refquorum_git::PackData;
+use refquorum_git::merge::{Change, LandingMethod};
 use refquorum_types::{ObjectId, RefName};
 
 use super::catalog_duplicates::run_with_stalls;
@@ -35,7 +38,35 @@ async fn execute_attempt(
     let (writer, digest) =
         (Writer::new(Credential::for_node(), None), RequestDigest::from_bytes(&index.to_le_bytes()));
     let repository = cluster.repositories.open_repository(&name, 0).await?;
-    Ok(repository.update_refs_once(&writer, &updates, None, digest).await?.is_ok())
+    let write = KeyedWrite { digest, ref_name: updates[0].name.clone(), is_landing: false };
+    Ok(repository.update_refs_once(&writer, &updates, None, digest).await?.is_ok()
+        || repository.finalize_rejection(&write, &updates).await?.is_some())
+}
+
+/// Like [`execute_attempt`], for a merge of `oid` into a branch that has it or is absent.
+async fn execute_merge(
+    cluster: Arc<Cluster>,
+    name: RepositoryName,
+    index: usize,
+    oid: ObjectId,
+) -> refquorum_cluster::Result<bool> {
+    let (target, digest) = (build_target(index), RequestDigest::from_bytes(&index.to_le_bytes()));
+    let write = KeyedWrite { digest, ref_name: target.clone(), is_landing: true };
+    let change = Change { source: oid, method: LandingMethod::Rebase, message: None, is_dry_run: false };
+    let request = LandingRequest { target, change, old_oid: None, key_digest: Some(digest) };
+    let (repository, writer) =
+        (cluster.repositories.open_repository(&name, 0).await?, Writer::new(Credential::for_node(), None));
+    match cluster.landings.land_change(&repository, writer, request, None, &LostNodes::default()).await {
+        Ok(LandingResult::Unchanged(_)) => Ok(true),
+        Ok(LandingResult::MissingTarget) | Err(Error::InvalidRequest(_)) => {
+            Ok(repository.finalize_rejection(&write, &[]).await?.is_some())
+        }
+        result => result.map(|result| panic!("unexpected result of a merge: {result:?}")),
+    }
+}
+
+fn build_target(index: usize) -> RefName {
+    RefName::from_trusted(&format!("refs/heads/{index}"))
 }
 
 impl Simulation {
@@ -48,15 +79,44 @@ impl Simulation {
         run_command(&self.choose_machine(), apply).await.is_ok_and(|results| results[0].is_ok())
     }
 
+    async fn create_repository_with_commit(&self) -> (RepositoryName, ObjectId) {
+        let name = RepositoryName::parse_str("duplicates/refs").unwrap();
+        let settings = refquorum_cluster::RepositorySettings {
+            default_branch: RefName::from_trusted("refs/heads/main"),
+            object_format: refquorum_types::ObjectFormat::Sha1,
+        };
+        let created_name = name.clone();
+        let create = async move |cluster: Arc<Cluster>| {
+            cluster.repositories.create_repository(Credential::for_node(), &created_name, settings).await
+        };
+        run_command(&self.choose_machine(), create).await.unwrap();
+        let push = self.workload.build_push(name.as_str(), &["refs/heads/main"], true);
+        let oid = ObjectId::from_hex(get_new_oid(&push).as_ref()).unwrap();
+        let base = build_update("base".into(), None, Some(oid));
+        assert!(self.apply_update(&name, base, push.pack.map(PackData::Memory)).await);
+        (name, oid)
+    }
+
     /// Returns the outcomes of the duplicates, and leaves the contended ref absent unless the request has committed.
-    async fn race_duplicates(&self, name: &RepositoryName, index: usize, oid: ObjectId) -> Vec<bool> {
+    async fn race_duplicates(
+        &self,
+        name: &RepositoryName,
+        index: usize,
+        oid: ObjectId,
+        is_merge: bool,
+    ) -> Vec<bool> {
+        let contended_name = if is_merge {
+            build_target(index)
+        } else {
+            build_update(format!("{index}-contended"), None, None).name
+        };
         let is_finished = Cell::new(false);
         let toggle_ref = async {
             while !is_finished.get() {
                 for (old_oid, new_oid) in [(None, Some(oid)), (Some(oid), None)] {
                     self.apply_update(
                         name,
-                        build_update(format!("{index}-contended"), old_oid, new_oid),
+                        RefUpdate { name: contended_name.clone(), old_oid, new_oid },
                         None,
                     )
                     .await;
@@ -67,8 +127,10 @@ impl Simulation {
         let send_attempt = async |_| {
             sleep(sample_duration(MAX_START_DELAY)).await;
             let name = name.clone();
-            let attempt =
-                async move |cluster| run_with_stalls(execute_attempt(cluster, name, index, oid)).await;
+            let attempt = async move |cluster| match is_merge {
+                true => run_with_stalls(execute_merge(cluster, name, index, oid)).await,
+                false => run_with_stalls(execute_attempt(cluster, name, index, oid)).await,
+            };
             run_command(&self.choose_machine(), attempt).await
         };
         let send_attempts = async {
@@ -83,24 +145,10 @@ impl Simulation {
 #[test]
 fn keyed_update_has_either_one_effect_or_a_rejection() {
     run_sequence(&[], 1, async |simulation| {
-        let name = RepositoryName::parse_str("duplicates/refs").unwrap();
-        let settings = refquorum_cluster::RepositorySettings {
-            default_branch: RefName::from_trusted("refs/heads/main"),
-            object_format: refquorum_types::ObjectFormat::Sha1,
-        };
-        let created_name = name.clone();
-        let create = async move |cluster: Arc<Cluster>| {
-            cluster.repositories.create_repository(Credential::for_node(), &created_name, settings).await
-        };
-        run_command(&simulation.choose_machine(), create).await.unwrap();
-        let push = simulation.workload.build_push(name.as_str(), &["refs/heads/main"], true);
-        let oid = ObjectId::from_hex(get_new_oid(&push).as_ref()).unwrap();
-        let base = build_update("base".into(), None, Some(oid));
-        assert!(simulation.apply_update(&name, base, push.pack.map(PackData::Memory)).await);
-
+        let (name, oid) = simulation.create_repository_with_commit().await;
         let mut all_outcomes = Vec::new();
         for index in 0..REQUEST_COUNT {
-            let outcomes = simulation.race_duplicates(&name, index, oid).await;
+            let outcomes = simulation.race_duplicates(&name, index, oid, false).await;
             let name = name.clone();
             let read_effect = async move |cluster: Arc<Cluster>| {
                 let refs = cluster.repositories.open_repository(&name, 1).await?.read_all_refs().await?;
@@ -113,6 +161,22 @@ fn keyed_update_has_either_one_effect_or_a_rejection() {
                 return Err(Violation(format!(
                     "outcome: index={index}, outcomes={outcomes:?}, has_effect={has_effect}"
                 )));
+            }
+            all_outcomes.extend(outcomes);
+        }
+        assert!(all_outcomes.contains(&true) && all_outcomes.contains(&false), "outcomes={all_outcomes:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn keyed_merge_has_either_a_receipt_or_a_rejection() {
+    run_sequence(&[], 1, async |simulation| {
+        let ((name, oid), mut all_outcomes) = (simulation.create_repository_with_commit().await, Vec::new());
+        for index in 0..REQUEST_COUNT {
+            let outcomes = simulation.race_duplicates(&name, index, oid, true).await;
+            if outcomes.contains(&true) && outcomes.contains(&false) {
+                return Err(Violation(format!("outcome: index={index}, outcomes={outcomes:?}")));
             }
             all_outcomes.extend(outcomes);
         }

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use http::{Method, Request, StatusCode};
 use http_body_util::BodyExt;
 use refquorum_cluster::{
-    Error as ClusterError, Forwarded, Pin, RefError, RefUpdate, Repository, RequestDigest, Selector,
+    Error as ClusterError, Forwarded, KeyedWrite, Pin, RefError, RefUpdate, Repository, RequestDigest,
+    Selector,
 };
 use refquorum_git::object::{FileMode, Signature};
 use refquorum_git::trailers::add_trailer;
@@ -19,10 +20,11 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::json_object::JsonObject;
+use super::keyed_writes::{KeyedResult, confirm_repetition, run_keyed_write};
 use super::refs::{apply_transaction, apply_transaction_once};
 use super::revisions::{pin_all_objects, pin_object};
 use super::{parse_oid_field, parse_ref_name, quote_input};
-use crate::audit_log::{NoEffect, annotate_request};
+use crate::audit_log::annotate_request;
 use crate::call::Call;
 use crate::error::{Error, Result};
 use crate::idempotency::check_key;
@@ -32,7 +34,7 @@ use crate::token::get_unix_milliseconds;
 
 #[derive(Deserialize, Serialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-struct CreateCommitRequest {
+pub(super) struct CreateCommitRequest {
     /// The full name of the ref to move.
     r#ref: String,
     /// The expected value of the ref. Null means absent.
@@ -148,7 +150,6 @@ impl CreateCommitRequest {
     fn into_commit_request(self, format: ObjectFormat, parent: Option<ObjectId>) -> Result<CommitRequest> {
         let mut message = format!("{}\n", self.message.trim_end());
         if let Some(key) = &self.idempotency_key {
-            check_key("idempotency_key", key.as_bytes())?;
             add_trailer(&mut message, &format!("Idempotency-Key: {key}"));
         }
         let unix_seconds = (get_unix_milliseconds(std::time::SystemTime::now()) / 1000).cast_signed();
@@ -169,68 +170,76 @@ impl CreateCommitRequest {
     (status = 200, description = "An earlier request with the same key and content created it", body = CreatedCommit),
 ))]
 pub(crate) async fn create_commit(call: &Call<'_>, repository: &Repository) -> Result<Response> {
+    call.confirm_header_version(repository).await?;
+    let (request, name, write) = parse_request(call).await?;
+    let format = repository.get_object_format();
+    let old_oid = parse_oid_field(format, "old_oid", request.old_oid.as_deref())?;
+    let attempt = apply_request(call, repository, &name, request, write.as_ref().map(|write| write.digest));
+    let result = match &write {
+        None => attempt.await,
+        Some(write) => {
+            // The new value is unknown, and only its presence decides a conflict.
+            let update =
+                RefUpdate { name: name.clone(), old_oid, new_oid: Some(format.to_hash_kind().null()) };
+            run_keyed_write(call, repository, write, &[update], attempt).await
+        }
+    };
+    let receipt = match (result, write) {
+        (Ok(KeyedResult::Executed((oid, tree))), _) => {
+            return Ok(build_commit_response(StatusCode::CREATED, oid, tree));
+        }
+        (Ok(KeyedResult::Repeated(receipt)), _) => receipt,
+        // A duplicate needs none of the resources whose lack has caused a refusal.
+        (Err(error), Some(write)) if !error.is_rejection() && !error.is_outcome_unknown() => {
+            let receipt = repository.find_local_receipt(&name, write.digest)?.ok_or(error)?;
+            repository.read_refs([]).await?;
+            confirm_repetition(call).await.map(|()| receipt)?
+        }
+        (Err(error), _) => return Err(error),
+    };
+    // The commit that this attempt has built was never stored.
+    annotate_request(call.head, |entry| entry.set_update(&name, old_oid, receipt.oid));
+    Ok(build_commit_response(StatusCode::OK, receipt.oid, receipt.tree))
+}
+
+pub(super) fn build_commit_response(status: StatusCode, oid: ObjectId, tree: ObjectId) -> Response {
+    build_json_response(status, &CreatedCommit { oid: oid.to_string(), tree: tree.to_string() })
+}
+
+/// Returns the request, its ref, and its identity if it has a key. Fails unless the token permits it.
+pub(super) async fn parse_request(
+    call: &Call<'_>,
+) -> Result<(CreateCommitRequest, RefName, Option<KeyedWrite>)> {
     let request: CreateCommitRequest = call.parse_json().await?;
     let name = parse_ref_name(&request.r#ref)?;
     call.claims.check_write(&name)?;
-    let serialize_request = || serde_json::to_vec(&request).expect("a request has only string keys");
-    let digest = request.idempotency_key.is_some().then(|| RequestDigest::from_bytes(&serialize_request()));
-    // Duplicates by the header are also duplicates by the field, if they have it.
-    let digest = digest.or(call.compute_write_digest(repository).await?);
-    let old_oid = parse_oid_field(repository.get_object_format(), "old_oid", request.old_oid.as_deref())?;
-    let (status, oid, tree) = match apply_request(call, repository, &name, request, digest).await {
-        Ok(answer) => answer,
-        Err(error @ Error::Cluster(ClusterError::OutcomeUnknown(_))) => return Err(error),
-        // A limit may have been lowered or reached after the first attempt.
-        Err(error @ Error::Cluster(ClusterError::Git(refquorum_git::Error::LimitExceeded { .. }))) => {
-            let Some(digest) = digest else { return Err(error) };
-            repository.read_refs([Selector::Name(name.clone())]).await?;
-            let receipt = repository.find_any_receipt(&name, digest).await?.ok_or(error)?;
-            call.confirm_expiry().await.map(|()| (StatusCode::OK, receipt.oid, receipt.tree))?
-        }
-        // After the first attempt, the ref may have moved and the parent may have been collected.
-        Err(error) => match digest.map(|digest| repository.find_local_receipt(&name, digest)).transpose()? {
-            Some(Some(receipt)) => {
-                repository.read_refs([]).await?;
-                call.confirm_expiry().await?;
-                (StatusCode::OK, receipt.oid, receipt.tree)
-            }
-            _ => return Err(error),
-        },
-    };
-    if status == StatusCode::OK {
-        // The commit that this attempt has built was never stored.
-        annotate_request(call.head, |entry| {
-            entry.no_effect = Some(NoEffect::Repetition);
-            entry.set_update(&name, old_oid, oid);
-        });
+    let mut digest = call.compute_digest().await?;
+    if let Some(key) = &request.idempotency_key {
+        check_key("idempotency_key", key.as_bytes())?;
+        // Duplicates by the header are also duplicates by the field.
+        digest = Some(RequestDigest::from_bytes(
+            &serde_json::to_vec(&request).expect("a request has only string keys"),
+        ));
     }
-    Ok(build_json_response(status, &CreatedCommit { oid: oid.to_string(), tree: tree.to_string() }))
+    let write = digest.map(|digest| KeyedWrite { digest, ref_name: name.clone(), is_landing: false });
+    Ok((request, name, write))
 }
 
-/// Returns the status, the commit and its tree.
+/// Returns the commit and its tree.
 async fn apply_request(
     call: &Call<'_>,
     repository: &Repository,
     name: &RefName,
     request: CreateCommitRequest,
     digest: Option<RequestDigest>,
-) -> Result<(StatusCode, ObjectId, ObjectId)> {
+) -> Result<KeyedResult<(ObjectId, ObjectId)>> {
     let parse_field = |field, value: &Option<String>| {
         parse_oid_field(repository.get_object_format(), field, value.as_deref())
     };
     let old_oid = parse_field("old_oid", &request.old_oid)?;
     let parent = parse_field("parent_oid", &request.parent_oid)?.or(old_oid);
     repository.check_current()?;
-    let _pins = match pin_inputs(repository, name, &request, old_oid, parent).await? {
-        Ok(pins) => pins,
-        Err(error) => {
-            let Some(digest) = digest else { return Err(error) };
-            let update = RefUpdate { name: name.clone(), old_oid, new_oid: old_oid };
-            Box::pin(repository.prevent_later_attempts(&[update], digest)).await?;
-            let receipt = repository.find_any_receipt(name, digest).await?.ok_or(error)?;
-            return call.confirm_expiry().await.map(|()| (StatusCode::OK, receipt.oid, receipt.tree));
-        }
-    };
+    let _pins = pin_inputs(repository, name, &request, old_oid, parent).await?;
 
     let task_repository = repository.clone();
     let reservation = call.server.budgets.request_memory.create_reservation(ShortagePolicy::WaitOrFail);
@@ -243,27 +252,27 @@ async fn apply_request(
     let update = RefUpdate { name: name.clone(), old_oid, new_oid: Some(oid) };
     let Some(digest) = digest else {
         apply_transaction(call, repository, &[update], Some(PackData::Memory(commit.pack))).await?;
-        return Ok((StatusCode::CREATED, oid, tree));
+        return Ok(KeyedResult::Executed((oid, tree)));
     };
     Ok(match apply_transaction_once(call, repository, &[update], Some(commit), digest).await? {
-        None => (StatusCode::CREATED, oid, tree),
-        Some(receipt) => (StatusCode::OK, receipt.oid, receipt.tree),
+        KeyedResult::Executed(()) => KeyedResult::Executed((oid, tree)),
+        KeyedResult::Repeated(receipt) => KeyedResult::Repeated(receipt),
     })
 }
 
-/// Pins the parent and the reused blobs, or returns the rejection for a missing one.
+/// Pins the parent and the reused blobs.
 async fn pin_inputs(
     repository: &Repository,
     name: &RefName,
     request: &CreateCommitRequest,
     old_oid: Option<ObjectId>,
     parent: Option<ObjectId>,
-) -> Result<Result<Vec<Pin>>> {
+) -> Result<Vec<Pin>> {
     let (blobs, mut pins) = (request.list_stored_blobs(repository.get_object_format())?, Vec::new());
     if let Some(oid) = parent {
         match pin_object(repository, oid).await? {
             Some(pin) => pins.push(pin),
-            None => return explain_missing_parent(repository, name, old_oid, oid).await.map(Err),
+            None => return Err(explain_missing_parent(repository, name, old_oid, oid).await?),
         }
     }
     let oids: Vec<_> = blobs.iter().map(|(_, oid)| *oid).collect();
@@ -271,17 +280,17 @@ async fn pin_inputs(
         && let Some(pin) = pin_all_objects(repository, &oids).await?
     {
         pins.push(pin);
-        return Ok(Ok(pins));
+        return Ok(pins);
     }
     // Separate pins identify the missing blob.
     for (path, oid) in blobs {
         let Some(pin) = pin_object(repository, oid).await? else {
             let message = format!("change of {}: oid={oid} is not stored", quote_input(path.as_bytes()));
-            return Ok(Err(Error::new(StatusCode::UNPROCESSABLE_ENTITY, "missing_object", message)));
+            return Err(Error::new(StatusCode::UNPROCESSABLE_ENTITY, "missing_object", message));
         };
         pins.push(pin);
     }
-    Ok(Ok(pins))
+    Ok(pins)
 }
 
 /// Returns the rejection of a request whose parent is missing. A stale `old_oid` comes first, as for any update.

@@ -1,12 +1,13 @@
 //! Lands a stored commit on a branch.
 
 use http::StatusCode;
-use refquorum_cluster::{LandingRequest, LandingResult, RefError, Repository, RequestDigest};
+use refquorum_cluster::{KeyedWrite, LandingRequest, LandingResult, RefError, Repository, RequestDigest};
 use refquorum_git::merge::{Change, LandingMethod};
 use refquorum_types::{ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::keyed_writes::{KeyedResult, run_keyed_write};
 use super::{parse_oid_field, parse_ref_name};
 use crate::audit_log::{NoEffect, annotate_request};
 use crate::call::Call;
@@ -115,22 +116,8 @@ pub(crate) fn convert_result(
     (status = 200, description = "A repetition, a dry run, or a change of which the branch had all", body = LandedChange),
 ))]
 pub(crate) async fn create_merge(call: &Call<'_>, repository: &Repository) -> Result<Response> {
-    let mut request: MergeRequest = call.parse_json().await?;
-    let target = parse_ref_name(&request.target).ok().filter(|name| name.as_str().starts_with("refs/heads/"));
-    let target = target.ok_or_else(|| {
-        let value: String = redact_tokens(&request.target).chars().take(200).collect();
-        Error::from_invalid(format_args!("target={value:?}, expected a valid name under refs/heads/"))
-    })?;
-    call.claims.check_land(&target)?;
-    let is_dry_run = request.dry_run.take().unwrap_or(false);
-    let mut key_digest = call.compute_write_digest(repository).await?;
-    if let Some(key) = &request.idempotency_key {
-        check_key("idempotency_key", key.as_bytes())?;
-        // Duplicates by the header are also duplicates by the field.
-        key_digest = Some(RequestDigest::from_bytes(
-            &serde_json::to_vec(&request).expect("a request has only string keys"),
-        ));
-    }
+    call.confirm_header_version(repository).await?;
+    let ParsedMerge { request, target, is_dry_run, key_digest } = parse_request(call).await?;
     let parse_field = |field, value| parse_oid_field(repository.get_object_format(), field, value);
     let source = parse_field("source_oid", Some(&request.source_oid))?.expect("the value is present");
     let old_oid = parse_field("old_oid", request.old_oid.as_deref())?;
@@ -142,12 +129,72 @@ pub(crate) async fn create_merge(call: &Call<'_>, repository: &Repository) -> Re
     repository.check_current()?;
     let request = LandingRequest { target: target.clone(), change, old_oid, key_digest };
     let (landings, lost_nodes) = (&call.server.cluster.landings, &call.failover.lost_nodes);
-    let result = landings.land_change(repository, call.build_writer(), request, None, lost_nodes).await?;
-    let (old_oid, oid, skipped_oids) = convert_result(&target, result)?;
+    let attempt = async {
+        let result = landings.land_change(repository, call.build_writer(), request, None, lost_nodes).await?;
+        convert_result(&target, result).map(KeyedResult::Executed)
+    };
+    let result = match build_keyed_write(&target, is_dry_run, key_digest) {
+        Some(write) => run_keyed_write(call, repository, &write, &[], attempt).await?,
+        None => attempt.await?,
+    };
+    let (old_oid, oid, skipped_oids) = match result {
+        KeyedResult::Executed(result) => result,
+        KeyedResult::Repeated(receipt) => (None, receipt.oid, Vec::new()),
+    };
     if !is_dry_run {
         annotate_request(call.head, |entry| entry.set_landing_result(&target, old_oid, oid));
     }
     let status = if old_oid.is_some() { StatusCode::CREATED } else { StatusCode::OK };
+    Ok(build_merge_response(status, oid, &skipped_oids))
+}
+
+pub(super) fn build_merge_response(status: StatusCode, oid: ObjectId, skipped_oids: &[ObjectId]) -> Response {
     let skipped_oids = skipped_oids.iter().map(ObjectId::to_string).collect();
-    Ok(build_json_response(status, &LandedChange { oid: oid.to_string(), skipped_oids }))
+    build_json_response(status, &LandedChange { oid: oid.to_string(), skipped_oids })
+}
+
+struct ParsedMerge {
+    request: MergeRequest,
+    target: RefName,
+    is_dry_run: bool,
+    key_digest: Option<RequestDigest>,
+}
+
+/// Fails unless the token permits the request.
+async fn parse_request(call: &Call<'_>) -> Result<ParsedMerge> {
+    let mut request: MergeRequest = call.parse_json().await?;
+    let target = parse_ref_name(&request.target).ok().filter(|name| name.as_str().starts_with("refs/heads/"));
+    let target = target.ok_or_else(|| {
+        let value: String = redact_tokens(&request.target).chars().take(200).collect();
+        Error::from_invalid(format_args!("target={value:?}, expected a valid name under refs/heads/"))
+    })?;
+    call.claims.check_land(&target)?;
+    let is_dry_run = request.dry_run.take().unwrap_or(false);
+    let mut key_digest = call.compute_digest().await?;
+    if let Some(key) = &request.idempotency_key {
+        check_key("idempotency_key", key.as_bytes())?;
+        // Duplicates by the header are also duplicates by the field.
+        key_digest = Some(RequestDigest::from_bytes(
+            &serde_json::to_vec(&request).expect("a request has only string keys"),
+        ));
+    }
+    Ok(ParsedMerge { request, target, is_dry_run, key_digest })
+}
+
+/// The rejection of a dry run does not bind the merge that has the same key.
+fn build_keyed_write(
+    target: &RefName,
+    is_dry_run: bool,
+    digest: Option<RequestDigest>,
+) -> Option<KeyedWrite> {
+    digest.filter(|_| !is_dry_run).map(|digest| KeyedWrite {
+        digest,
+        ref_name: target.clone(),
+        is_landing: true,
+    })
+}
+
+pub(super) async fn identify_merge(call: &Call<'_>) -> Result<Option<KeyedWrite>> {
+    let ParsedMerge { target, is_dry_run, key_digest, .. } = parse_request(call).await?;
+    Ok(build_keyed_write(&target, is_dry_run, key_digest))
 }

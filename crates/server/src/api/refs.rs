@@ -3,15 +3,16 @@
 use std::time::{Duration, SystemTime};
 
 use http::StatusCode;
-use refquorum_cluster::{Receipt, RefError, RefUpdate, Repository, RequestDigest, Selector};
+use refquorum_cluster::{KeyedWrite, RefError, RefUpdate, Repository, RequestDigest, Selector};
 use refquorum_git::{BuiltCommit, PackData, Reservation};
 use refquorum_types::{ObjectId, RefName, RefTarget};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::json_object::JsonObject;
+use super::keyed_writes::{KeyedResult, run_keyed_write};
 use super::{parse_oid_field, parse_ref_name};
-use crate::audit_log::{NoEffect, annotate_request};
+use crate::audit_log::annotate_request;
 use crate::call::{Call, decode_component};
 use crate::error::{Error, Result};
 use crate::listing::{LineFormat, ListingWriter, encode_json_ref};
@@ -203,32 +204,48 @@ pub(crate) async fn update_refs(call: &Call<'_>, repository: &Repository) -> Res
         return Err(Error::from_invalid("updates is empty"));
     }
     repository.check_current()?;
-    match call.compute_write_digest(repository).await? {
+    call.confirm_header_version(repository).await?;
+    match call.compute_digest().await? {
         None => apply_transaction(call, repository, &updates, None).await?,
-        Some(digest) => drop(apply_transaction_once(call, repository, &updates, None, digest).await?),
+        Some(digest) => {
+            let write = KeyedWrite { digest, ref_name: updates[0].name.clone(), is_landing: false };
+            let attempt = apply_transaction_once(call, repository, &updates, None, digest);
+            run_keyed_write(call, repository, &write, &updates, attempt).await?;
+        }
     }
     Ok(build_transaction_response(updates.len()))
+}
+
+/// Returns the identity and the number of refs of a keyed transaction, if the token permits it.
+pub(super) async fn identify_transaction(call: &Call<'_>) -> Result<Option<(KeyedWrite, usize)>> {
+    let Some(digest) = call.compute_digest().await? else { return Ok(None) };
+    let (request, claims) = (call.parse_json::<TransactionRequest>().await?, call.claims.clone());
+    let parse_name = move |JsonObject(update): &JsonObject<UpdateRequest>| {
+        let name = parse_ref_name(&update.name)?;
+        claims.check_write(&name).map(|()| name)
+    };
+    let parse_names = move || request.updates.iter().map(parse_name).collect::<Result<Vec<_>>>();
+    let names = call.server.blocking_tasks.run_sized_task(call.body.len(), parse_names).await?;
+    Ok(names
+        .first()
+        .map(|name| (KeyedWrite { digest, ref_name: name.clone(), is_landing: false }, names.len())))
 }
 
 pub(crate) fn build_transaction_response(updated_ref_count: usize) -> Response {
     build_json_response(StatusCode::OK, &TransactionResult { updated_ref_count })
 }
 
-/// Returns the receipt of a duplicate that has taken effect instead of this request.
+/// The attempt of [`run_keyed_write`].
 pub(super) async fn apply_transaction_once(
     call: &Call<'_>,
     repository: &Repository,
     updates: &[RefUpdate],
     commit: Option<BuiltCommit>,
     digest: RequestDigest,
-) -> Result<Option<Receipt>> {
+) -> Result<KeyedResult<()>> {
     annotate_request(call.head, |entry| entry.set_ref_updates(updates));
     match repository.update_refs_once(&call.build_writer(), updates, commit, digest).await? {
-        Ok(None) => Ok(None),
-        Ok(receipt) => {
-            annotate_request(call.head, |entry| entry.no_effect = Some(NoEffect::Repetition));
-            call.confirm_expiry().await.map(|()| receipt)
-        }
+        Ok(receipt) => Ok(receipt.map_or(KeyedResult::Executed(()), KeyedResult::Repeated)),
         Err((index, error)) => Err(Error::from_ref_error(&updates[index].name, &error)),
     }
 }

@@ -208,7 +208,11 @@ impl Repositories {
     }
 
     /// Looks for `receipt` in `records`, which the caller has read, and then in its register.
-    async fn read_receipt(&self, receipt: &PendingReceipt, records: &[&RootRecord]) -> Result<ReceiptState> {
+    pub(super) async fn read_receipt(
+        &self,
+        receipt: &PendingReceipt,
+        records: &[&RootRecord],
+    ) -> Result<ReceiptState> {
         if let Some(record) = records.iter().find(|record| record.receipt.as_ref() == Some(receipt)) {
             return Ok(ReceiptState::Committed(CatalogResult::from_record(record)));
         }

@@ -83,7 +83,7 @@ impl<'a> Update<'a> {
             results: vec![Ok(()); updates.len() + commands.len()],
             commands: updates.iter().map(RefUpdate::build_command).chain(commands).enumerate().collect(),
             local_guard: None,
-            key_digest: None,
+            key_check: Default::default(),
             unchecked_rejections: Vec::new(),
             size: measure_updates(updates, &repository.handle.get_registers())? + commands_size,
             has_barrier: repository.has_full_barrier,

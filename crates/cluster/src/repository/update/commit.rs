@@ -14,6 +14,7 @@ use crate::admission::growth::compute_size_threshold;
 use crate::replica_host::intents::Intent;
 use crate::repository::confirmed::{GuardedRequest, GuardedSnapshot};
 use crate::repository::landing_receipts::is_landing_register;
+use crate::tables::registers::receipts::RECEIPT_PREFIX;
 use crate::{ConfirmedRepository, Error, Repository, Result};
 
 /// Bounds the transactions of one update whose refs change their versions but keep the expected values.
@@ -48,10 +49,8 @@ impl Update<'_> {
         })
     }
 
-    /// Call it after the snapshot of a transaction.
-    pub(super) async fn has_rejected_key(&self) -> Result<bool> {
-        let Some(digest) = self.key_digest else { return Ok(false) };
-        self.repository.has_rejected_attempt(digest).await
+    pub(super) async fn has_rejected_key(&self, snapshot: &GuardedSnapshot) -> Result<bool> {
+        self.repository.has_rejected_key(&self.key_check, snapshot.get_registers()).await
     }
 
     pub(super) async fn commit_commands(&mut self, confirmed: &ConfirmedRepository) -> Result<()> {
@@ -75,7 +74,7 @@ impl Update<'_> {
                 self.reject_commands(vec![(self.commands.len() - 1, Rejection::Stale { actual: None })]);
                 continue;
             }
-            if self.has_rejected_key().await? {
+            if self.has_rejected_key(&snapshot).await? {
                 self.fail_commands(vec![(0, RefError::RejectedKey)]);
                 break;
             }
@@ -129,6 +128,10 @@ impl Update<'_> {
             self.commands.iter().any(|(_, command)| is_landing_register(&command.name))
                 && self.repository.handle.get_registers_size() + self.compute_max_growth()
                     <= compute_size_threshold(context.config.limits.max_refs_size);
+        // The rewrite that makes a rejection final adds at most a tombstone, and the limit may have caused that rejection.
+        request.update.ignores_size_limit |= self.commands.iter().all(|(_, command)| {
+            command.name.as_str().starts_with(RECEIPT_PREFIX) && command.new == command.expected
+        });
         let proposer = context.ballot_clock.get_proposer();
         let id = TransactionId { proposer, counter: context.allocate_sequence().counter };
         let build_transaction =

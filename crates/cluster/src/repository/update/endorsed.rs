@@ -83,7 +83,7 @@ impl Update<'_> {
             || !self.allows_unstored_objects(&snapshot.settings)
             || !self.is_within_scope_limits()
             || self.check_space_for_refs().is_err()
-            || self.has_rejected_key().await?
+            || self.has_rejected_key(&snapshot).await?
         {
             return Ok(false);
         }

@@ -47,6 +47,7 @@ use crate::environment::BlockingPool;
 use crate::object_transfer::attachment::MAX_INLINE_PACK_SIZE;
 use crate::replica_host::ReadOptions;
 use crate::repository::history::SearchScope;
+use crate::repository::rejected_keys::KeyCheck;
 use crate::{ConfirmedRepository, Credential, Error, ProxiedWrite, Repository, RequestDigest, Result};
 
 /// Bounds the validations of one pack that follow a fetch of its missing objects.
@@ -160,7 +161,7 @@ struct Update<'a> {
     /// See [`Repository::update_refs_and_registers`].
     local_guard: Option<Guard>,
     /// See [`Repository::update_keyed_refs`].
-    key_digest: Option<RequestDigest>,
+    key_check: KeyCheck,
     /// The commands of a push that have failed a check, until [`Self::check_rejected_push`].
     unchecked_rejections: Vec<(usize, Command)>,
     /// The size of the transaction, which includes the registers in the directories of its names.
@@ -208,19 +209,19 @@ impl Repository {
         self.run_update(update, updates, pack).await
     }
 
-    /// Like [`Self::update_refs_and_registers`], but fails if an attempt with `digest` may have been rejected.
-    pub(super) async fn update_keyed_refs(
+    /// Like [`Self::update_refs_and_registers`], but fails if an attempt with a key of `key_check` may have been rejected.
+    pub(crate) async fn update_keyed_refs(
         &self,
         writer: &Writer,
         updates: &[RefUpdate],
         commands: Vec<Command>,
-        local_guard: Guard,
-        digest: RequestDigest,
+        local_guard: Option<Guard>,
+        key_check: KeyCheck,
         pack: Option<PackData>,
     ) -> Result<Vec<Result<(), RefError>>> {
         self.repositories.context.check_load()?;
         let mut update = Update::new(self, writer, updates, commands, true)?;
-        (update.local_guard, update.key_digest) = (Some(local_guard), Some(digest));
+        (update.local_guard, update.key_check) = (local_guard, key_check);
         self.run_update(update, updates, pack).await
     }
 
