@@ -97,11 +97,10 @@ fn rejected_merge_has_no_effect_once_its_target_exists() {
 fn request_has_no_effect_once_its_write_rule_or_limit_is_lifted() {
     let cluster = TestCluster::get_shared();
     let remote = cluster.create_remote();
-    remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "base"));
-    remote.wait_until_converged(EAST_1);
-    let (agent, commit) =
-        (remote.issue_token(&["refs/heads/*"], 600), build_file_commit(BRANCH, None, "file"));
-    let send_commit = |key| send_keyed(&agent, WEST_1, key, "POST", "/commits", &commit);
+    let agent = remote.issue_token(&["refs/heads/*"], 600);
+    // Each key has other objects, because `max_stored_size` does not reject stored ones.
+    let send_commit =
+        |key| send_keyed(&agent, WEST_1, key, "POST", "/commits", &build_file_commit(BRANCH, None, key));
     for (field, value, default, status) in
         [("read_only", json!(true), json!(false), 403), ("max_stored_size", json!(1), Value::Null, 422)]
     {
