@@ -79,7 +79,7 @@ impl<'a> IdempotencyClient<'a> {
             2..4 => Action::Rename(other_name),
             4 => Action::Delete,
             5 => {
-                // A purge deletes the receipt of a ref transaction, so this one must keep its name.
+                // Before version 8, a receipt is lost with its name, so this repository must keep that.
                 let (repository, node) = (workload.shared_repository.clone(), workload.choose_node(random));
                 let key = format!("{:016x}", random.random::<u64>());
                 let (name, commit) =
