@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::process::Command;
 
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::backups::{RefMap, create_distinct_repository, create_repo_command};
@@ -41,7 +42,7 @@ impl<'a> OwnerBackup<'a> {
     /// An export fails a repository that has a `transfer_state`.
     fn fail_export(&self, stem: &str) {
         let remote = self.cluster.open_remote(&format!("{}/{stem}", self.owner));
-        let request = serde_json::json!({"transfer_state": "importing"});
+        let request = json!({"transfer_state": "importing"});
         remote.call_api(EAST_1, "PATCH", "", &request).expect_status(200);
         assert_contains(&expect_failure(&mut self.create_command("export . OWNER")), "has not finished");
     }
@@ -178,4 +179,64 @@ fn restore_fails_if_two_generations_need_one_name() {
     backup.run_commands(&["export . OWNER/a"]);
     backup.delete_repositories();
     assert_contains(&expect_failure(&mut backup.create_command("restore .")), "generation 1 of contested/a");
+}
+
+#[test]
+fn export_records_no_deletion_of_a_repository_that_the_recovery_of_one_group_has_lost() {
+    let cluster = TestCluster::start_private(&["--sites=east=3,west=2,far=1", "--set=group_count=4"]);
+    let call_api = |path| cluster.call_api(EAST_1, "GET", path, &Value::Null).expect_json(200);
+    cluster.run_admin("cluster wait");
+    let groups: Vec<Vec<String>> =
+        serde_json::from_value(call_api("cluster/routes")["groups"].take()).unwrap();
+    let group = groups.iter().find(|group| group.iter().any(|node| !groups[0].contains(node))).unwrap();
+    // Group 0 has only two of the lost nodes. The two survivors of `group` miss the creations.
+    let stale_nodes = [WEST_2, FAR_1];
+    let lost_nodes: Vec<_> =
+        group.iter().map(String::as_str).filter(|node| !stale_nodes.contains(node)).collect();
+    cluster.kill_nodes(&stale_nodes);
+    let stems = ["a", "b", "c", "d", "e", "f", "g", "h"];
+    let (backup, refs) = OwnerBackup::export_new_repositories(&cluster, "recovered", stems);
+    cluster.erase_nodes(&lost_nodes);
+    group.iter().for_each(|node_name| cluster.start_node(node_name).unwrap());
+    wait_until("the recovery succeeds", || {
+        cluster.create_admin_command("cluster recover --accept-data-loss").output().unwrap().status.success()
+    });
+    cluster.run_admin("cluster wait");
+    assert_eq!(call_api("cluster")["lineage"], json!([]));
+    assert!(backup.list_names().len() < stems.len());
+
+    backup.run_commands(&["export ."]);
+    backup.assert_restore("restore . OWNER", &Vec::from_iter(stems.into_iter().zip(&refs)));
+}
+
+#[test]
+fn export_after_a_restore_under_the_former_name_ends_the_rename() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let (backup, [refs, kept]) = OwnerBackup::export_new_repositories(&cluster, "origin", ["app", "kept"]);
+    backup.run_commands(&["rename OWNER/app destination/app", "export . OWNER"]);
+    let directory = backup.directory;
+    drop(cluster);
+
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let backup = OwnerBackup { cluster: &cluster, owner: "origin", directory };
+    backup.run_commands(&["export .", "restore .", "export ."]);
+    backup.assert_restore("restore .", &[("app", &refs), ("kept", &kept)]);
+    assert!(!cluster.run_admin("repo list").contains("destination/app"));
+    backup.run_commands(&["prune-exports . --keep 0s"]);
+    assert_eq!(backup.count_generations("app"), 1);
+}
+
+#[test]
+fn restore_does_not_overwrite_a_repository_that_has_moved_to_an_owner_without_exports() {
+    let cluster = TestCluster::get_shared();
+    let (backup, [old_refs]) = OwnerBackup::export_new_repositories(&cluster, "sender", ["app"]);
+    backup.run_commands(&["rename OWNER/app receiver/app", "create OWNER/app", "export . OWNER"]);
+    let moved = cluster.open_remote("receiver/app");
+    moved.create_commit(EAST_1, &build_file_commit("refs/heads/topic", None, "content"));
+    let new_refs = moved.list_refs(EAST_1);
+    backup.run_commands(&["restore . --overwrite", "restore ."]);
+    assert_eq!(moved.list_refs(EAST_1), new_refs);
+
+    backup.run_commands(&["delete receiver/app", "restore ."]);
+    assert_eq!(cluster.open_remote("receiver/app").list_refs(EAST_1), old_refs);
 }

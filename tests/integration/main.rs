@@ -36,6 +36,7 @@ mod erasure_races;
 mod events;
 mod evicted_receipts;
 mod export_generations;
+mod exported_relatives;
 mod failover;
 mod failures;
 mod fetch;

@@ -220,7 +220,7 @@ impl Export<'_> {
                 return Ok(result.map(|()| (description, refs, None)));
             }
             self.confirm_description(&reader, &description)?;
-            if let Err(error) = self.former_names.prepare_generation(&writer, self.name, &description.id) {
+            if let Err(error) = self.former_names.prepare_generation(&writer, self.name, &description) {
                 return Ok(Err(error));
             }
             let write_generation =

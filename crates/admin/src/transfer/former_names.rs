@@ -16,17 +16,30 @@ use super::generation_store::{ExportedName, GenerationStore, StoreWriter, list_s
 use super::marker::check_transfer_finished;
 use super::tombstone::{Timestamp, Tombstone};
 use crate::bulk::Selector;
-use crate::client::Client;
+use crate::client::{Client, RepositoryDescription};
 
 /// The name of each repository id.
 type NameMap = HashMap<String, RepositoryName>;
+
+/// Returns an id that each recovery changes, because that can lose repositories which nobody has deleted. Returns `None`
+/// for a node of release 0.7.0, which does not report all recoveries.
+fn read_cluster_id(client: &Client) -> Result<Option<String>> {
+    #[derive(Deserialize)]
+    struct ClusterStatus {
+        cluster_id: Option<String>,
+        group_generations: Option<Vec<String>>,
+    }
+    let status: ClusterStatus = client.get_json("cluster").context("cannot read the cluster's id")?;
+    let parts = status.cluster_id.zip(status.group_generations);
+    Ok(parts.map(|(id, generations)| [vec![id], generations].concat().join("-")))
+}
 
 /// The state of one run of an export.
 pub(super) struct FormerNames<'a> {
     client: &'a Client,
     export_directory: &'a Path,
     clocks: &'a Clocks,
-    /// A recovery of group 0 changes it, because that can lose repositories which nobody has deleted.
+    /// The result of [`read_cluster_id`] at the start of the run. Without one, the export records no deletion.
     pub cluster_id: Option<String>,
     /// The latest listing of the whole cluster, if the run has needed one.
     listed_names: Mutex<Option<NameMap>>,
@@ -36,17 +49,7 @@ pub(super) struct FormerNames<'a> {
 
 impl<'a> FormerNames<'a> {
     pub fn new(client: &'a Client, export_directory: &'a Path, clocks: &'a Clocks) -> Result<Self> {
-        #[derive(Deserialize)]
-        struct ClusterStatus {
-            /// Without one, the export records no deletion.
-            cluster_id: Option<String>,
-            #[serde(default)]
-            lineage: Vec<String>,
-        }
-        let ClusterStatus { cluster_id, mut lineage } =
-            client.get_json("cluster").context("cannot read the cluster's id")?;
-        let cluster_id =
-            cluster_id.map(|id| id + &lineage.pop().map_or(String::new(), |last| format!("-{last}")));
+        let cluster_id = read_cluster_id(client)?;
         let (listed_names, exported_names) = Default::default();
         Ok(Self { client, export_directory, clocks, cluster_id, listed_names, exported_names })
     }
@@ -60,16 +63,21 @@ impl<'a> FormerNames<'a> {
         self.exported_names.lock().insert(id.into(), name.clone());
     }
 
-    /// Precedes a generation of the repository `id` under `name`. If that supersedes the generation of a renamed
+    /// Precedes a generation of the repository with `description` under `name`. If that supersedes the generation of a renamed
     /// repository, a restore and a pruning need to know it, whatever happens to the rest of the run.
-    pub fn prepare_generation(&self, writer: &StoreWriter, name: &RepositoryName, id: &str) -> Result<()> {
+    pub fn prepare_generation(
+        &self,
+        writer: &StoreWriter,
+        name: &RepositoryName,
+        description: &RepositoryDescription,
+    ) -> Result<()> {
+        let id = &description.id;
         let Some(number) = writer.store.list_numbers()?.pop() else { return Ok(()) };
         // No restore can use a generation without a readable manifest.
-        let old_id = writer.store.read_generation(number).ok().and_then(|generation| generation.manifest.id);
-        let Some(old_id) = old_id.filter(|old_id| old_id != id) else { return Ok(()) };
-        if let Ok(Some(tombstone)) = writer.store.read_tombstone(number)
-            && tombstone.is_obsolete_at(None)
-        {
+        let Ok(Generation { manifest, .. }) = writer.store.read_generation(number) else { return Ok(()) };
+        let Some(old_id) = manifest.id.filter(|old_id| old_id != id) else { return Ok(()) };
+        let old_tombstone = writer.store.read_tombstone(number).ok().flatten().unwrap_or_default();
+        if old_tombstone.is_obsolete_at(None) {
             return Ok(());
         }
         let mut listed_names = self.listed_names.lock();
@@ -80,10 +88,12 @@ impl<'a> FormerNames<'a> {
         }
         let new_name = listed_names.as_ref().and_then(|names| names.get(&old_id)).map(ToString::to_string);
         drop(listed_names);
-        match new_name {
-            Some(_) => writer.write_tombstone(number, &Tombstone { new_name, obsolete_at: None }),
-            None => Ok(()),
+        // A restore gives the newest generation its former name, which undoes the rename.
+        let origin_id = manifest.recorded_settings.origin_id.as_ref().unwrap_or(&old_id);
+        if new_name.is_some() || (old_tombstone.new_name.is_some() && description.has_origin(origin_id)) {
+            writer.write_tombstone(number, &Tombstone { new_name, obsolete_at: None })?;
         }
+        Ok(())
     }
 
     /// Ends the run. `listed_ids` has the id that the run expects under each name.
@@ -107,9 +117,17 @@ impl<'a> FormerNames<'a> {
         }
         // It follows the reads of the generations, so it has each of their repositories that still exists.
         let (names, mut result) = (self.list_names()?, Ok(()));
+        // After a recovery during the run, the listing may lack a repository that nobody has deleted. The listing has no
+        // id of a diverged repository.
+        let proves_deletions = !names.contains_key("") && read_cluster_id(self.client)? == self.cluster_id;
         for (ExportedName { name, path_name }, generations) in &candidates {
             let store = GenerationStore::new(self.export_directory, path_name);
-            for generation in generations {
+            let is_listed = |generation: &Generation| {
+                generation.manifest.id.as_ref().is_some_and(|id| names.contains_key(id))
+            };
+            for generation in
+                generations.iter().filter(|generation| proves_deletions || is_listed(generation))
+            {
                 let update_result = self.update_tombstone(&store, directory_lock, name, generation, &names);
                 result = result.and(update_result.with_context(|| {
                     format!("cannot write the tombstone of generation {} of {name}", generation.number)
@@ -218,7 +236,9 @@ fn list_candidates(
         let Ok(generation) = store.read_generation(number) else { continue };
         let is_last_of_id = std::mem::replace(&mut next_id, generation.manifest.id.clone()) != next_id;
         let is_candidate = match tombstone {
-            Ok(Some(tombstone)) => !tombstone.is_obsolete_at(None),
+            Ok(Some(tombstone)) => {
+                !tombstone.is_obsolete_at(None) && (index == 0 || tombstone.new_name.is_some())
+            }
             Ok(None) => is_last_of_id,
             Err(_) => true,
         };

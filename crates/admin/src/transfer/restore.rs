@@ -7,6 +7,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use refquorum_types::RepositoryName;
+use serde::de::IgnoredAny;
 
 use super::chain_objects::ChainObjects;
 use super::clock::parse_time;
@@ -14,11 +15,11 @@ use super::generation::Chain;
 use super::generation_store::{ExportedName, GenerationStore, list_exported_names};
 use super::git::RefListing;
 use super::import::{DestinationArguments, Import, build_outcome};
-use super::marker::TransferKind;
+use super::marker::{TransferKind, check_transfer_finished};
 use super::push::ObjectSource;
 use super::revocations::restore_revocations;
 use crate::bulk::{Outcome, Selection, Selector};
-use crate::client::{Client, allow_missing_repository};
+use crate::client::{Client, RepositoryDescription, RequestError, allow_missing_repository};
 use crate::output::Output;
 use crate::verification::describe_unclonable_refs;
 
@@ -241,10 +242,24 @@ pub(crate) fn restore_repositories(
         let mut settings = manifest.recorded_settings.clone();
         settings.origin_id = settings.origin_id.or(manifest.id.clone());
         let recorded_settings = manifest.id.is_some().then_some(&settings);
-        restore_chain(
-            &Import { client, name, destination, bar, recorded_settings, kind: TransferKind::Restore },
-            &chain,
-        )
+        // The directory of its new owner may have a later export of a moved repository.
+        let owner = Selector::Owner(name.as_str().split('/').next().unwrap_or_default().into());
+        if name != path_name
+            && !names.iter().any(|entry| owner.matches_name(&entry.name))
+            && let Some(existing) = client.find_description(name)?
+            && check_transfer_finished(&existing).is_ok()
+            && (manifest.id.as_ref() == Some(&existing.id)
+                || settings.origin_id.as_ref().is_some_and(|origin_id| existing.has_origin(origin_id)))
+        {
+            let reason = format!(
+                "it exists, and the directory has no export of its owner: generation {number} of {path_name} is not restored"
+            );
+            return Ok(Outcome::from_success("absent", reason));
+        }
+        let import =
+            Import { client, name, destination, bar, recorded_settings, kind: TransferKind::Restore };
+        let outcome = restore_chain(&import, &chain)?;
+        Ok(outcome.with_warnings(add_earlier_origins(&import, &store, &chain)?))
     };
     let parallelism = &destination.transfer.parallelism;
     parallelism.process_repositories(output, &items, |item| &item.name, restore_repository)?;
@@ -256,6 +271,50 @@ pub(crate) fn restore_repositories(
         bail!("no repository is restored: {}", reasons.min().unwrap_or_default());
     }
     Ok(())
+}
+
+/// Below cluster version 8, a restore gives a repository no origin, so only the generations of its predecessor have that.
+/// An unrelated repository that has reused the name lacks their commits. Returns the warnings.
+fn add_earlier_origins(import: &Import, store: &GenerationStore, chain: &Chain) -> Result<Vec<String>> {
+    let (Import { client, name, .. }, last) = (import, chain.get_last());
+    let (mut warnings, mut seen_ids) = (Vec::new(), HashSet::from([last.manifest.id.clone(), None]));
+    if last.manifest.recorded_settings.origin_id.is_some() {
+        return Ok(warnings);
+    }
+    for number in store.list_numbers()?.into_iter().rev().filter(|number| *number < chain.0[0].number) {
+        let mut add_origins = || -> Result<()> {
+            let manifest = store.read_generation(number)?.manifest;
+            if !seen_ids.insert(manifest.id.clone()) {
+                return Ok(());
+            }
+            let refs = store.read_chain(number)?.read_refs()?;
+            let default_branch = format!("refs/heads/{}", manifest.settings.default_branch);
+            let first_branch = refs.iter().find(|(name, _)| name.starts_with("refs/heads/"));
+            let Some(oid) = refs.get(&default_branch).or(first_branch.map(|(_, oid)| oid)) else {
+                return Ok(());
+            };
+            let description: RepositoryDescription = client.get_json(&format!("repos/{name}"))?;
+            if description.settings.object_format != manifest.settings.object_format {
+                return Ok(());
+            }
+            match client.get_json::<IgnoredAny>(&format!("repos/{name}/commits/{oid}")) {
+                Err(error)
+                    if matches!(error.downcast_ref(), Some(RequestError::Status { status: 404, .. })) =>
+                {
+                    return Ok(());
+                }
+                result => result?,
+            };
+            let mut settings = manifest.recorded_settings;
+            settings.origin_id = settings.origin_id.or(manifest.id);
+            Import { recorded_settings: Some(&settings), ..*import }.add_origins(&description)
+        };
+        // The restore itself does not need this generation.
+        if let Err(error) = add_origins() {
+            warnings.push(format!("the origin of generation {number} may be missing: {error:#}"));
+        }
+    }
+    Ok(warnings)
 }
 
 fn restore_chain(import: &Import, chain: &Chain) -> Result<Outcome> {

@@ -1,5 +1,6 @@
 //! The operator's view of the cluster, and the operator's changes to its map.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ pub struct ClusterStatus {
     pub cluster_id: String,
     /// The generations of the recoveries of group 0, oldest first.
     pub lineage: Vec<String>,
+    /// The current generations of all groups that have had a recovery.
+    pub group_generations: BTreeSet<String>,
     pub map_version: u64,
     pub cluster_version: ClusterVersion,
     /// Exceeds `cluster_version` while an upgrade waits for confirmations.
@@ -178,6 +181,11 @@ impl MembershipDriver {
         Ok(ClusterStatus {
             cluster_id: format!("{:016x}", map.cluster_id),
             lineage: map.lineage.iter().map(|generation| format!("{generation:016x}")).collect(),
+            group_generations: map
+                .recoveries
+                .values()
+                .map(|recovery| format!("{:016x}", recovery.generation))
+                .collect(),
             map_version: map.version,
             cluster_version: map.cluster_version,
             prepared_version: map.prepared_version,
