@@ -2,8 +2,6 @@
 //!
 //! The search of `gix-attributes` has no bound and cannot be cancelled, so only its parser and its patterns are used.
 
-use std::ops::Range;
-
 use foldhash::HashMap;
 use gix_attributes::glob::pattern::{Case, Mode};
 use gix_attributes::glob::{Pattern, wildmatch};
@@ -30,6 +28,7 @@ const PARSING_COST_PER_BYTE: usize = 8;
 const COMPARED_BYTES_PER_COST_UNIT: usize = 128;
 const SEARCHED_BYTES_PER_COST_UNIT: usize = 4;
 const STEPS_PER_COST_UNIT: usize = 16;
+const COST_PER_SEARCH: usize = 8;
 /// Ordinary matches take far fewer steps than their worst case. Each step of it beyond this count costs 1.
 const MAX_DISCOUNTED_STEP_COUNT: usize = 4096;
 /// Their indexes are their ids.
@@ -52,8 +51,6 @@ type Assignments = SmallVec<[(AttributeId, State); 2]>;
 
 struct Rule {
     pattern: Pattern,
-    /// A part of the pattern's text that every matching path contains.
-    literal_range: Range<usize>,
     assignments: Assignments,
 }
 
@@ -98,19 +95,21 @@ fn visit_lines(
     Ok(())
 }
 
-/// Returns the longest part of `text` without a wildcard that precedes any bracket or escape. It neither starts nor ends
-/// with a slash, because `**/` can match nothing.
-fn find_longest_literal(text: &[u8]) -> Range<usize> {
-    let (mut longest_range, mut start) = (0..0, 0);
-    for (index, byte) in text.iter().enumerate().take_while(|(_, byte)| !matches!(byte, b'[' | b'\\')) {
-        match byte {
-            b'*' | b'?' => start = index + 1,
-            b'/' => start += usize::from(start == index),
-            _ if index + 1 - start > longest_range.len() => longest_range = start..index + 1,
-            _ => {}
+/// Returns whether `subject` has, in their order, the parts of the pattern `text` that have no wildcard and precede any
+/// bracket or escape. Their outer slashes are optional, because `**/` can match nothing.
+fn contains_literals(cost: &mut TraversalCost, text: &[u8], mut subject: &[u8]) -> Result<bool> {
+    cost.charge_units((text.len() + subject.len()) / SEARCHED_BYTES_PER_COST_UNIT)?;
+    let end = memchr::memchr2(b'[', b'\\', text).unwrap_or(text.len());
+    for part in text[..end].split(|byte| matches!(byte, b'*' | b'?')) {
+        let part = part.strip_prefix(b"/").unwrap_or(part);
+        let literal = part.strip_suffix(b"/").unwrap_or(part);
+        if !literal.is_empty() {
+            cost.charge_units(COST_PER_SEARCH)?;
+            let Some(index) = memchr::memmem::find(subject, literal) else { return Ok(false) };
+            subject = &subject[index + literal.len()..];
         }
     }
-    longest_range
+    Ok(true)
 }
 
 impl Rule {
@@ -130,9 +129,7 @@ impl Rule {
             && !mode.contains(Mode::ENDS_WITH)
             && subject.starts_with(&text[..index])
         {
-            let literal = &text[self.literal_range.clone()];
-            cost.charge_units((literal.len() + subject.len()) / SEARCHED_BYTES_PER_COST_UNIT)?;
-            if memchr::memmem::find(subject, literal).is_none() {
+            if !contains_literals(cost, &text[index..], &subject[index..])? {
                 return Ok(false);
             }
             let step_count = (text.len() - index) * (subject.len() - index);
@@ -204,11 +201,7 @@ impl<'a> AttributeStack<'a> {
                 }
                 Kind::Pattern(pattern) if !assignments.is_empty() => {
                     charge_memory(2 * size_of::<Rule>() + pattern.text.len() + heap_size)?;
-                    rules.push(Rule {
-                        literal_range: find_longest_literal(&pattern.text),
-                        pattern,
-                        assignments,
-                    });
+                    rules.push(Rule { pattern, assignments });
                 }
                 _ => {}
             }

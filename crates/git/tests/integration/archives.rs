@@ -189,6 +189,18 @@ fn archives_long_paths_under_many_directory_patterns() {
     compare_with_git(&GitDirectory::init_repository(SHA1), &files);
 }
 
+/// B944
+#[test]
+fn archives_long_paths_that_all_have_the_longest_literal_of_each_pattern() {
+    let attributes: String =
+        (0..200).map(|index| format!("**/src/test/resources/**/kind{index:03}/*.bin eol=crlf\n")).collect();
+    let directory = "service/".repeat(30) + "src/test/resources/kind007";
+    let paths = Vec::from_iter((0..3000).map(|index| format!("{directory}/{index:05}.bin")));
+    let mut files = Vec::from_iter(paths.iter().map(|path| (&**path, &b"a\n"[..])));
+    files.extend([(".gitattributes", attributes.as_bytes()), ("src/test/resources/kind001/a.bin", b"a\n")]);
+    compare_with_git(&GitDirectory::init_repository(SHA1), &files);
+}
+
 #[test]
 fn keeps_no_attribute_that_cannot_affect_an_archive() {
     let attributes: String = (0..100_000).map(|index| format!("* n{index:05x}\n")).collect();
