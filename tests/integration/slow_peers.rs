@@ -142,6 +142,8 @@ fn assert_catch_up_after_stall(transfer: Transfer) {
         push_large_branch(&remote, transfer, index);
     }
     remote.wait_until_converged(EAST_1);
+    // If the announcement of a stream overtakes its start, `FAR_1` downloads the pack without waiting for the timeout.
+    wait_until("FAR_1 ends the stalled transfer", || relay.stalled_count.load(SeqCst) == 0);
 }
 
 #[test]
