@@ -346,7 +346,7 @@ fn print_status(output: Output, value: &Value) -> Result<()> {
     }
     for name in &status.awaited_nodes {
         text += &format!(
-            "\n\ngroups without a majority wait for {name}: start it, or run `refquorum cluster declare-lost {name}`"
+            "\n\ngroups without a majority wait for {name}: start it, or run `refquorum cluster declare-lost {name} --token-key-file FILE`"
         );
     }
     output.print_result(value, text)
