@@ -41,7 +41,7 @@ impl NodeContext {
     /// Adds to `cause` what an operator can do, if a group waits for a node.
     pub fn build_no_quorum_error(&self, cause: impl std::fmt::Display) -> Error {
         let remedies = self.list_awaited_nodes().into_iter().map(|name| {
-            format!("; the cluster waits for node {name}: start it, or run `refquorum cluster declare-lost {name}`")
+            format!("; the cluster waits for node {name}: start it, or run `refquorum cluster declare-lost {name} --token-key-file FILE`")
         });
         Error::NoQuorum(format!("{cause}{}", remedies.collect::<String>()))
     }
