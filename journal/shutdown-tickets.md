@@ -35,7 +35,7 @@ reach 40%, they do.
 
 `boot_order_tests.rs` checks which groups serve after every boot order.
 
-The whole-node simulation has the faults `OrderlyReboot` and `TicketReuse`, and five scripted sequences. The `ExecStop` line has not run under systemd.
+The whole-node simulation has the faults `OrderlyReboot` and `TicketReuse`, and five scripted sequences. The `ExecStop` line has [run under systemd](bugs/admitted-cases.md) only in a container.
 
 ## Unfinished
 
