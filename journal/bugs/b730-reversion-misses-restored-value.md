@@ -1,6 +1,6 @@
 # B730: `--related-refs revert` missed a push if missed pushes had restored a ref's value
 
-- **Status:** fixed. For a readable ref, the entries that release 0.7.0 has stored or copied keep the bug until they expire.
+- **Status:** fixed. For a readable ref, the entries that release 0.7.0 has stored or copied keep the bug until they expire ([B966](b966-reversion-misses-restored-value-of-0-7.md)).
 - **Finder:** an independent tester (a model), as the limit of [B446](b446-reversion-splits-missed-push.md).
 - **Symptom:** The sources of a recovery have caught up over pushes that changed a ref and returned it to its value. The recovery succeeded, and left a part of one of those pushes.
 - **Cause:** The ref's last entry has its current value, so it looked like the entry of the push that wrote that value. An entry had neither the id nor the version of its transaction.

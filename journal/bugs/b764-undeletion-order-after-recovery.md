@@ -1,6 +1,6 @@
 # B764: after a recovery, an undeletion selected an older repository
 
-- **Status:** fixed, unless both deletions precede cluster version 8. No record orders those.
+- **Status:** fixed, unless both deletions precede cluster version 8. No record orders those ([B965](b965-undeletion-order-before-version-8.md)).
 - **Finder:** an independent tester (a model).
 - **Symptom:** Two deletions of a name are lost with their group, each before a surviving one. `repo undelete` then restored an older repository for 10 and 7 of 16 names.
 - **Cause:** No record ordered two deletions, so `find_insertion_index` guessed.

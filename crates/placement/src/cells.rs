@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use refquorum_types::{GroupId, NodeId};
+use refquorum_types::{ClusterVersion, GroupId, NodeId};
 
 use crate::ClusterMap;
 use crate::load::MAX_SHARE_PERCENT;
@@ -93,7 +93,9 @@ impl ClusterMap {
             // cell can hold its seats within the limit of each node's share.
             let has_capacity = u128::from(weights[destination]) * u128::from(cell_count) * MAX_SHARE_PERCENT
                 >= u128::from(weights.iter().sum::<u64>()) * 100;
-            let tolerance = if cell_count == self.cell_count && has_capacity { 2 } else { 1 };
+            // A rebalancer of release 0.7.0 ignores the capacity, and all nodes must agree on whether the cells are settled.
+            let needs_node = !has_capacity && self.cluster_version >= ClusterVersion::V8;
+            let tolerance = if cell_count == self.cell_count && !needs_node { 2 } else { 1 };
             let new_node = (nodes.iter().copied().filter(|node| get_cell(*node).is_none()))
                 .min_by_key(|node| Reverse(get_weight(*node)));
             let surplus_node = assigned_nodes

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use refquorum_placement::{ClusterMap, MoveLimits};
+use refquorum_types::ClusterVersion;
 
 use crate::fixture::{complete_moves, count_seats, describe_node, describe_nodes, get_node_id};
 use crate::properties::apply_random_edit;
@@ -110,9 +111,22 @@ fn cells_converge_under_random_edits() {
 fn restores_the_cells_if_a_node_is_added_before_the_replacement_of_another() {
     let initial =
         ClusterMap::create_initial(describe_nodes(&[14, 14, 8]), 128).unwrap().create_initial_cells();
+    let initial = initial.activate_version(ClusterVersion::V8);
     for failed_node in (0..8).map(|index| get_node_id(2, index)) {
         let map = settle_map(initial.add_node(describe_node(2, 99, 100), 1).unwrap());
         let map = settle_map(settle_map(map.replace_node(failed_node).unwrap()));
         assert_eq!(count_seats_outside_cells(&map), 0, "failed_node={failed_node}");
     }
+}
+
+/// B964
+#[test]
+fn keeps_the_cells_of_release_0_7_until_cluster_version_8() {
+    let map = ClusterMap::create_initial(describe_nodes(&[14, 14, 8]), 128).unwrap().create_initial_cells();
+    let failed_node = (0..8).map(|index| get_node_id(2, index)).find(|node| map.get_node_cell(*node) == 1);
+    let map = map.activate_version(ClusterVersion::V7).add_node(describe_node(2, 99, 100), 1).unwrap();
+    let map = settle_map(settle_map(map).replace_node(failed_node.unwrap()).unwrap());
+    assert_eq!(map.advance_cells(), None);
+    assert_ne!(count_seats_outside_cells(&map), 0);
+    assert_eq!(count_seats_outside_cells(&settle_map(map.activate_version(ClusterVersion::V8))), 0);
 }

@@ -214,7 +214,7 @@ pub(crate) async fn remove_node(call: &Call<'_>, node: &str) -> Result<Response>
 /// Restart the groups that have fewer than three intact replicas from the remaining data. Acknowledged updates
 /// may be lost. Needs an admin token, and with `accept_data_loss` the header `Refquorum-Signature`.
 #[utoipa::path(post, path = "/cluster/recover", request_body = RecoveryRequest, responses(
-    (status = 200, description = "The affected `groups`, and the `map_version` if they were restarted", body = Object),
+    (status = 200, description = "The affected `groups`, and the `map_version` if their recovery has started", body = Object),
 ))]
 pub(crate) async fn recover_groups(call: &Call<'_>) -> Result<Response> {
     let request = call.parse_json::<RecoveryRequest>().await?;
