@@ -208,6 +208,9 @@ struct ReservationState {
     /// Whether `granted_size` is part of `BudgetState::large_size`.
     is_large: bool,
     small_task_permit: Option<Box<dyn Send>>,
+    /// See [`Reservation::restrict_to_small_size`].
+    is_restricted: bool,
+    has_exceeded_restriction: bool,
     skips_admission_queue: bool,
     overcommit_ticket: Option<u64>,
     /// The charge of [`Reservation::start_stream`].
@@ -391,6 +394,16 @@ impl Reservation {
         self.state.lock().small_task_permit = Some(Box::new(permit));
     }
 
+    /// Makes each charge fail with which the task would stop being small.
+    pub fn restrict_to_small_size(&self) {
+        self.state.lock().is_restricted = true;
+    }
+
+    /// Returns whether a charge has failed because of [`Self::restrict_to_small_size`].
+    pub fn has_exceeded_restriction(&self) -> bool {
+        self.state.lock().has_exceeded_restriction
+    }
+
     /// Holds `permit` for as long as the permit of [`Self::hold_while_small`].
     pub fn add_small_task_permit(&self, permit: impl Send + 'static) {
         let held_permit = &mut self.state.lock().small_task_permit;
@@ -414,6 +427,10 @@ impl Reservation {
         let new_size = (size + size / 16 + MIN_GROWTH_SIZE).min(large_limit.max(size)).max(old_size);
         let max_small_size = capacity / SMALL_TASK_DIVISOR;
         let is_large = own_state.is_large || is_long_lived || new_size > max_small_size;
+        if is_large && own_state.is_restricted {
+            own_state.has_exceeded_restriction = true;
+            return Err(Error::MemoryShortage { capacity });
+        }
         own_state.small_task_permit.take_if(|_| is_large);
 
         let mut state = budget.state.lock();

@@ -27,6 +27,7 @@ use crate::{Error, Result};
 /// queues until attempts time out and are repeated.
 const MAX_ACTIVE_COUNT: usize = 384;
 const MAX_VALIDATION_THREAD_COUNT: usize = 12;
+pub(crate) const MAX_LARGE_BUILD_COUNT: usize = 4;
 const MAX_UPDATE_BYTES: usize = 384 << 10;
 const CAPACITY_TIMEOUT: Duration = Duration::from_millis(500);
 /// For this long after a refusal, a push that finds no capacity is refused without waiting.
@@ -51,6 +52,8 @@ pub(crate) struct Admission {
     pub large_update: tokio::sync::Mutex<()>,
     /// One permit for each blocking thread that may validate a pack of this repository that needs little memory.
     pub validation_threads: Arc<Semaphore>,
+    /// One permit for each batch of landings whose build may need more memory, on any branch of this repository.
+    pub large_builds: Semaphore,
     /// The strong count of each lock is one more than the number of its holders and waiters.
     queues: Mutex<HashMap<RefName, Arc<tokio::sync::Mutex<()>>>>,
     pub starvation: StarvationTracker,
@@ -86,6 +89,7 @@ impl Admission {
             sweep_cursor: Mutex::default(),
             large_update: tokio::sync::Mutex::default(),
             validation_threads: Arc::new(Semaphore::new(MAX_VALIDATION_THREAD_COUNT)),
+            large_builds: Semaphore::new(MAX_LARGE_BUILD_COUNT),
             queues: Mutex::default(),
             starvation: StarvationTracker::default(),
         }

@@ -9,10 +9,11 @@ use refquorum_git::{Error as GitError, PackData, Reservation, ShortagePolicy};
 use refquorum_types::{Actor, ClusterVersion, LandingActor, ObjectId};
 
 use super::outcome::{Failure, LandingResult, Outcome, convert_error, convert_rejection, is_rejection};
-use super::queue::QueuedChange;
+use super::queue::{QUEUE_TIMEOUT, QueuedChange};
+use crate::admission::MAX_LARGE_BUILD_COUNT;
 use crate::environment::BlockingPool;
 use crate::repository::landing_receipts::BranchState;
-use crate::{NodeContext, Receipt, RefError, RefUpdate, Repository, Result, Writer};
+use crate::{Error, NodeContext, Receipt, RefError, RefUpdate, Repository, Result, Writer};
 
 /// Bounds the work that `max_landing_cost` does not measure, such as walks of the history and reads from the disk.
 const BUILD_TIMEOUT: Duration = Duration::from_secs(15);
@@ -127,7 +128,7 @@ async fn try_batch(
     commit_batch(&repository, &branch, changes, batch?).await
 }
 
-/// Runs [`build_batch`] on a blocking thread.
+/// Runs [`build_batch`]. Only a build that needs much memory waits for the other such builds of its repository.
 async fn run_build(
     repository: &Repository,
     cache: &mut BranchCache,
@@ -135,17 +136,47 @@ async fn run_build(
     changes: &mut Vec<QueuedChange>,
     earlier_receipts: Vec<Receipt>,
 ) -> Result<Batch> {
+    let large_builds = &repository.handle.admission.large_builds;
+    let mut permit = large_builds.try_acquire().ok();
+    loop {
+        if let Some(result) =
+            try_build(repository, cache, tip, changes, earlier_receipts.clone(), permit.is_some()).await
+        {
+            return result;
+        }
+        permit = tokio::time::timeout(QUEUE_TIMEOUT, large_builds.acquire()).await.ok().and_then(Result::ok);
+        if permit.is_none() {
+            return Err(Error::Overloaded(format!(
+                "the change has waited {QUEUE_TIMEOUT:?} for the {MAX_LARGE_BUILD_COUNT} large landings that this repository may run at a time"
+            )));
+        }
+    }
+}
+
+/// Runs [`build_batch`] on a blocking thread. Returns `None` if its first change needs `may_be_large`.
+async fn try_build(
+    repository: &Repository,
+    cache: &mut BranchCache,
+    tip: ObjectId,
+    changes: &mut Vec<QueuedChange>,
+    earlier_receipts: Vec<Receipt>,
+    may_be_large: bool,
+) -> Option<Result<Batch>> {
     let context = &repository.repositories.context;
     let (mut ancestors, task_changes) = (std::mem::take(&mut cache.ancestors), std::mem::take(changes));
     let mut reservation = context.memory_budget.create_reservation(ShortagePolicy::WaitOrFail);
     let guard = reservation.create_cancellation_guard();
+    if !may_be_large {
+        reservation.restrict_to_small_size();
+    }
     reservation
         .hold_while_small(repository.handle.admission.validation_threads.clone().acquire_owned().await);
     let task_repository = repository.clone();
     let task = move || {
         let result =
             build_batch(&task_repository, &reservation, &mut ancestors, tip, &task_changes, earlier_receipts);
-        (result, ancestors, task_changes)
+        let has_answer = result.as_ref().is_ok_and(|batch| batch.outcomes.first().is_none_or(Result::is_ok));
+        ((has_answer || !reservation.has_exceeded_restriction()).then_some(result), ancestors, task_changes)
     };
     let mut build = context.run_in_pool(BlockingPool::NormalPriority, task);
     let (result, ancestors, task_changes) = match tokio::time::timeout(BUILD_TIMEOUT, &mut build).await {

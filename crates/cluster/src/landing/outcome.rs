@@ -65,6 +65,9 @@ pub(super) fn convert_error(error: Error) -> Outcome {
         Error::InvalidRequest(message) | Error::Git(GitError::InvalidRequest(message)) => {
             Failure::InvalidRequest(message)
         }
+        Error::Git(GitError::MemoryShortage { capacity }) => {
+            Failure::Overloaded(format!("other requests use memory_budget={capacity}"))
+        }
         Error::Git(error) if error.is_client_error() => Failure::InvalidRequest(error.to_string()),
         Error::InvalidToken(message) => Failure::InvalidToken(message),
         Error::RevokedToken => Failure::RevokedToken,

@@ -20,7 +20,7 @@ use crate::{Error, NodeContext, Repository, Result};
 
 /// Each replica has this share of the queue of a branch, so that the clients of one site cannot fill it.
 pub(super) const MAX_QUEUED_COUNT_PER_NODE: usize = 2048;
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The packs of one branch that are validated at a time. An ordinary push waits for no more than these.
 const MAX_STAGING_COUNT: usize = 8;
 /// The receipts of a batch stay far below the size of a large transaction.

@@ -20,13 +20,22 @@ pub(super) fn build_file_commit(
     parent: Option<ObjectId>,
     path: &str,
 ) -> (ObjectId, Option<PackData>) {
+    build_text_commit(repository, parent, path, "text".into())
+}
+
+fn build_text_commit(
+    repository: &Repository,
+    parent: Option<ObjectId>,
+    path: &str,
+    text: String,
+) -> (ObjectId, Option<PackData>) {
     let author = Signature {
         name: "Test".into(),
         email: "test@example.com".into(),
         unix_seconds: 0,
         utc_offset_minutes: 0,
     };
-    let changes = vec![FileChange::Write { path: path.into(), mode: None, content: "text".into() }];
+    let changes = vec![FileChange::Write { path: path.into(), mode: None, content: text.into() }];
     let request = CommitRequest { parent, changes, committer: author.clone(), author, message: path.into() };
     let commit = build_commit(&repository.get_reader(), &request).unwrap();
     (commit.oid, Some(PackData::Memory(commit.pack)))
@@ -202,4 +211,47 @@ async fn passes_a_change_to_no_third_replica_after_two_have_disconnected() {
     // A node calls only the replicas that precede it.
     call_counts.sort_unstable();
     assert_eq!(call_counts, [0, 1, 2, 2, 2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn delays_only_a_large_build_while_its_repository_has_the_maximum_number() {
+    let nodes = TestNode::start_cluster_with(async |mut config| {
+        config.limits.memory_budget = 1 << 30;
+        crate::Cluster::start_node(config).await.unwrap()
+    })
+    .await;
+    let (replicas, base) = create_main(&nodes).await;
+    let land_text = async |parent, first_line: &str, last_line: &str| {
+        let text = format!(
+            "{first_line}\n{}{last_line}\n",
+            String::from_iter((0..10_000).map(|index| format!("{index}\n")))
+        );
+        let (oid, pack) = build_text_commit(&replicas[0], Some(parent), "file", text);
+        let (landings, lost_nodes) = (&nodes[0].cluster.landings, LostNodes::default());
+        landings
+            .land_change(&replicas[0], TestNode::build_writer(), build_request(oid), pack, &lost_nodes)
+            .await
+    };
+    let mut permits = Vec::new();
+    for replica in &replicas {
+        let large_builds = &replica.handle.admission.large_builds;
+        permits.push(large_builds.acquire_many(large_builds.available_permits() as u32).await.unwrap());
+    }
+    let result = land_text(base, "a", "b").await;
+    let Ok(LandingResult::Landed { new_oid: parent, .. }) = result else { panic!("result={result:?}") };
+    let _pin = replicas[0].pin_objects(vec![parent]).await.unwrap();
+    land_text(parent, "A", "b").await.unwrap();
+    // The stack of the diff makes this build large.
+    let mut landing = std::pin::pin!(land_text(parent, "a", "B"));
+    let result = tokio::time::timeout(Duration::from_secs(2), &mut landing).await;
+    assert!(result.is_err(), "result={result:?}");
+    drop(permits);
+    let result = landing.await;
+    assert!(matches!(result, Ok(LandingResult::Landed { .. })), "result={result:?}");
+}
+
+#[test]
+fn reports_a_memory_shortage_as_an_overload() {
+    let outcome = convert_error(refquorum_git::Error::MemoryShortage { capacity: 1 }.into());
+    assert!(matches!(outcome, Err(Failure::Overloaded(_))), "outcome={outcome:?}");
 }
