@@ -45,7 +45,7 @@ A first fix skipped a commit if the tip had the edits of its copy. Random sequen
 
 ## What it cannot see
 
-[B974](bugs/b974-unrecognized-edits-without-record.md) lists the edits without a record that a landing does not recognize.
+A file is followed only across the renames that Git's similarity of 50% finds. [B974](bugs/b974-unrecognized-edits-without-record.md) has the rules and their limits.
 
 ## Cost
 

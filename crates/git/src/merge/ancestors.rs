@@ -71,9 +71,9 @@ fn load_charged_summary(objects: &NewObjects<'_>, oid: ObjectId) -> Result<Commi
     Ok(commit)
 }
 
-/// Compares a commit with its only parent.
+/// Compares a commit with its first parent.
 fn list_changed_paths(objects: &NewObjects<'_>, commit: &CommitSummary) -> Result<Option<ChangedPaths>> {
-    let [parent] = &commit.parents[..] else { return Ok(None) };
+    let Some(parent) = commit.parents.first() else { return Ok(None) };
     ChangedPaths::compare_trees(
         objects,
         [objects.find_root_tree(parent)?, commit.tree],
@@ -252,7 +252,7 @@ impl<'a> Ancestors<'a> {
         self.list_sets().into_iter().filter_map(|set| set.copies_by_source.get(source)).flatten().copied()
     }
 
-    /// Lists the ancestors with one parent that have one of `keys`, in an order that does not depend on the cache.
+    /// Lists the ancestors that have one of `keys`, in an order that does not depend on the cache.
     /// They include all such commits that a result of [`Self::list_new_commits`] does not reach.
     pub fn list_commits_by_keys(&self, objects: &NewObjects<'_>, keys: &[u64]) -> Result<Vec<ObjectId>> {
         let mut oids = Vec::new();
@@ -296,7 +296,7 @@ impl<'a> Ancestors<'a> {
         let initial_cost = objects.budget.get_cost();
         let paths = list_changed_paths(objects, &load_summary(objects, oid)?)?;
         let hashes = paths
-            .map(|paths| paths.compute_line_hashes(objects, LineSearch::Unique))
+            .map(|paths| paths.compute_line_hashes(objects, LineSearch::Exhaustive))
             .transpose()?
             .unwrap_or_default();
         let size = 2 * BYTES_PER_OID + size_of_val(&hashes.index_hashes[..]);

@@ -7,10 +7,13 @@ use std::collections::hash_map::Entry;
 use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
+use gix_imara_diff::InternedInput;
 use refquorum_types::ObjectId;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::lines::{COST_PER_LINE, load_text, split_lines};
+use super::budget::COST_PER_ITEM;
+use super::changed_regions::list_changed_regions;
+use super::lines::{COST_PER_LINE, compute_hunks, load_text, split_lines};
 use super::objects::NewObjects;
 use super::tree_edits::{Version, is_regular_file};
 use crate::{BYTES_PER_OID, ObjectKind, Result};
@@ -66,6 +69,65 @@ impl EditFilter {
         }
         Ok(Some(true))
     }
+}
+
+/// Has the result of [`hash_hunks`] for each later change that it has seen.
+#[derive(Default)]
+pub(super) struct UndoFilter(HashMap<[ObjectId; 2], Option<HashSet<u64>>>);
+
+impl UndoFilter {
+    /// Returns false if `change` undoes no hunk of `edit`. To do so, it must remove a pair that the hunk adds, or the reverse.
+    pub fn may_undo_edit(
+        &mut self,
+        objects: &NewObjects<'_>,
+        change: [Version; 2],
+        edit: [Version; 2],
+    ) -> Result<bool> {
+        let [Some(change), Some(edit)] = [change, edit].map(|versions| {
+            let [old, new] = versions.map(|version| version.filter(is_regular_file));
+            old.zip(new).filter(|(old, new)| old.0 == new.0).map(|(old, new)| [old.1, new.1])
+        }) else {
+            return Ok(true);
+        };
+        let change_hashes = match self.0.entry(change) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let hashes = hash_hunks(objects, change)?;
+                let hash_count = hashes.as_ref().map_or(0, HashSet::len);
+                objects.budget.charge_memory(2 * BYTES_PER_OID + 2 * size_of::<u64>() * hash_count)?;
+                entry.insert(hashes)
+            }
+        };
+        let Some(change_hashes) = change_hashes else { return Ok(true) };
+        Ok(hash_hunks(objects, edit)?
+            .is_none_or(|hashes| hashes.iter().any(|hash| change_hashes.contains(&!hash))))
+    }
+}
+
+/// Returns the hashes of the pairs in and around the hunks between two texts, with the complement for a removed pair.
+fn hash_hunks(objects: &NewObjects<'_>, [old, new]: [ObjectId; 2]) -> Result<Option<HashSet<u64>>> {
+    let (Some(old), Some(new)) = (load_text(objects, &old)?, load_text(objects, &new)?) else {
+        return Ok(None);
+    };
+    let mut hashes = HashSet::default();
+    for [old_lines, new_lines] in list_changed_regions(&objects.budget, [&old, &new])? {
+        let mut input = InternedInput::default();
+        input.update_before(old_lines.iter().copied());
+        input.update_after(new_lines.iter().copied());
+        objects.budget.charge_cost(COST_PER_ITEM)?;
+        for hunk in compute_hunks(&objects.budget, &input)?.0 {
+            for (lines, range, mask) in [(&old_lines, hunk.before, u64::MAX), (&new_lines, hunk.after, 0)] {
+                let lines =
+                    &lines[range.start.saturating_sub(1) as usize..lines.len().min(range.end as usize + 1)];
+                hashes.extend(
+                    lines
+                        .array_windows()
+                        .map(|[first, second]| mask ^ xxh3_64_with_seed(second, xxh3_64(first))),
+                );
+            }
+        }
+    }
+    Ok(Some(hashes))
 }
 
 /// Iterates over the pairs of `text` and their hashes.

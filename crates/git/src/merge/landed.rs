@@ -5,17 +5,18 @@
 
 use std::collections::hash_map::Entry;
 
+use foldhash::HashMap;
 use refquorum_types::ObjectId;
 
 use super::ancestors::{CommitSummary, MAX_RECORDED_COMMIT_COUNT, load_summary};
 use super::budget::COST_PER_ITEM;
 use super::conflicts::Conflicts;
-use super::edit_filter::EditFilter;
-use super::lines::merge_blobs;
+use super::edit_filter::{EditFilter, UndoFilter};
+use super::lines::{is_mergeable, load_text, merge_blobs, merge_lines};
 use super::objects::NewObjects;
 use super::patch_hashes::{ChangedPaths, LineSearch, MAX_INDEXED_ENTRY_COUNT, MAX_SEARCHED_ENTRY_COUNT};
 use super::renames::{Destination, RenameSearch};
-use super::tree_edits::{Version, find_version, is_regular_file, visit_common_files};
+use super::tree_edits::{FileVisitor, Path, Version, find_version, is_regular_file, visit_common_files};
 use super::trees::{merge_trees, merge_values};
 use super::{BatchBuilder, MergeError, MergeResult};
 use crate::{ObjectKind, OidMap, OidSet, Result};
@@ -37,8 +38,34 @@ pub(super) struct SourceHistory {
     fork_points: OidMap<ObjectId>,
     /// A fork point, and the stored commits of the branch that it does not reach.
     last_range: Option<(ObjectId, OidSet)>,
-    /// For a commit of the branch, the search from its tree to that of its parent. Its memory stays charged.
-    pub origin_searches: OidMap<RenameSearch>,
+    /// Their memory stays charged.
+    rename_searches: HashMap<Patch, RenameSearch>,
+}
+
+impl SourceHistory {
+    pub fn get_fork_point(&self, commit: ObjectId) -> ObjectId {
+        *self.fork_points.get(&commit).unwrap_or(&commit)
+    }
+
+    pub fn get_rename_search(&mut self, [old, new]: Patch) -> &mut RenameSearch {
+        self.rename_searches.entry([old, new]).or_insert_with(|| RenameSearch::new(old, new))
+    }
+
+    /// Lists the possible new paths of a file that `patch` removes. A commit since the older `origin_tree`, which has the
+    /// file too, may have added its copy.
+    pub fn list_new_paths(
+        &mut self,
+        objects: &NewObjects<'_>,
+        origin_tree: ObjectId,
+        patch: Patch,
+        path: &Path,
+    ) -> Result<Vec<Vec<Vec<u8>>>> {
+        let paths = self.get_rename_search(patch).list_possible_destinations(objects, path)?;
+        if !paths.is_empty() {
+            return Ok(paths);
+        }
+        self.get_rename_search([origin_tree, patch[1]]).list_possible_destinations(objects, path)
+    }
 }
 
 impl BatchBuilder<'_> {
@@ -121,17 +148,31 @@ impl BatchBuilder<'_> {
     fn check_squashed_range(&mut self, squash: ObjectId, [start, end]: [ObjectId; 2]) -> MergeResult<()> {
         let [start, squash, end] = [start, squash, end].map(|oid| self.objects.find_root_tree(&oid));
         let trees = [start?, squash?, end?];
+        self.check_merge_result(trees, trees[1])
+    }
+
+    /// Fails with a conflict unless the merge of `trees` results in `expected_tree`.
+    pub(super) fn check_merge_result(
+        &mut self,
+        trees: [ObjectId; 3],
+        expected_tree: ObjectId,
+    ) -> MergeResult<()> {
         self.probe_tree(|builder| {
             let tree = merge_trees(&mut builder.objects, trees)?;
-            builder.check_equal_trees([trees[1], tree]).map(|()| tree)
+            builder.check_equal_trees([expected_tree, tree]).map(|()| tree)
         })
         .map(drop)
     }
 
     /// Returns whether `oid` of the branch may be a copy of the stored `commit`. It is not if `commit` reaches it, or if it
     /// stands for an ancestor of `commit`.
-    fn is_candidate(&mut self, history: &mut SourceHistory, commit: ObjectId, oid: ObjectId) -> Result<bool> {
-        let fork_point = *history.fork_points.get(&commit).unwrap_or(&commit);
+    pub(super) fn is_candidate(
+        &mut self,
+        history: &mut SourceHistory,
+        commit: ObjectId,
+        oid: ObjectId,
+    ) -> Result<bool> {
+        let fork_point = history.get_fork_point(commit);
         let range = match &mut history.last_range {
             Some((start, range)) if *start == fork_point => range,
             other => {
@@ -149,8 +190,8 @@ impl BatchBuilder<'_> {
                 .map_or(Ok(false), |original| self.ancestors.is_ancestor(&self.objects, original, &commit))?)
     }
 
-    /// `oid` has a parent.
-    fn load_patch(&self, oid: ObjectId) -> Result<Patch> {
+    /// Compares `oid` with its first parent, which it has.
+    pub(super) fn load_patch(&self, oid: ObjectId) -> Result<Patch> {
         let CommitSummary { tree, parents, .. } = load_summary(&self.objects, oid)?;
         Ok([self.objects.find_root_tree(&parents[0])?, tree])
     }
@@ -174,7 +215,7 @@ impl BatchBuilder<'_> {
     }
 
     /// Lists the candidates for a copy of the stored `commit` that have made the edit of `patch` in some file, or have
-    /// created a file that it edits.
+    /// created or removed a file that it edits. A merge commit has done so only if none of its parents has.
     pub(super) fn list_similar_commits(
         &mut self,
         history: &mut SourceHistory,
@@ -191,21 +232,32 @@ impl BatchBuilder<'_> {
                     continue;
                 }
                 let (objects, earlier_patch, mut is_similar) = (&self.objects, self.load_patch(oid)?, false);
-                // The visit costs as much as its first patch has entries.
-                let patch_index = usize::from(paths.count_entries() > MAX_INDEXED_ENTRY_COUNT);
-                let mut patches = [earlier_patch; 2];
-                patches[patch_index] = patch;
-                visit_common_files(objects, patches, &mut |_, edits| {
-                    let (earlier, edit) = (edits[1 - patch_index], edits[patch_index]);
-                    is_similar |= may_be_rename(earlier, edit);
-                    if !is_similar {
-                        let has_pairs = filter.has_new_pairs(objects, earlier[1], edit)?;
-                        is_similar = has_pairs != Some(false) && adds_edit(objects, earlier, edit)?;
-                        has_partial_edit = has_partial_edit
-                            || !is_similar
-                                && has_pairs == Some(true)
-                                && test_edit(objects, earlier[1], edit)? != Some(true);
+                let parents = load_summary(objects, oid)?.parents;
+                visit_shared_edits(objects, earlier_patch, (patch, &paths), &mut |path, [earlier, edit]| {
+                    if is_similar {
+                        return Ok(());
                     }
+                    let mut changes = vec![earlier];
+                    for parent in &parents[1..] {
+                        let version = find_version(objects, objects.find_root_tree(parent)?, path)?;
+                        if version == earlier[1] {
+                            return Ok(());
+                        }
+                        changes.push([version, earlier[1]]);
+                    }
+                    if changes.iter().all(|change| may_be_rename(*change, edit)) {
+                        is_similar = true;
+                        return Ok(());
+                    }
+                    let has_pairs = filter.has_new_pairs(objects, earlier[1], edit)?;
+                    is_similar = has_pairs != Some(false);
+                    for change in changes {
+                        is_similar = is_similar && adds_edit(objects, change, edit)?;
+                    }
+                    has_partial_edit = has_partial_edit
+                        || !is_similar
+                            && has_pairs == Some(true)
+                            && test_edit(objects, earlier[1], edit)? != Some(true);
                     Ok(())
                 })?;
                 similar_commits.extend(is_similar.then_some((oid, earlier_patch)));
@@ -295,13 +347,15 @@ impl BatchBuilder<'_> {
     /// one of the source, although the branch has that one.
     pub(super) fn check_omitted_edits(
         &self,
+        filter: &mut UndoFilter,
         patch: Patch,
         [base_tree, source_tree, merged_tree]: [ObjectId; 3],
     ) -> MergeResult<()> {
         let (objects, mut conflicts) = (&self.objects, Conflicts::default());
         let pairs = [patch, [base_tree, patch[0]], [source_tree, merged_tree]];
         visit_common_files(objects, pairs, &mut |path, [edit, _, [source, merged]]| {
-            if test_edit(objects, merged, edit)? == Some(false)
+            if filter.may_undo_edit(objects, [source, merged], edit)?
+                && test_edit(objects, merged, edit)? == Some(false)
                 && test_edit(objects, source, edit)? == Some(true)
             {
                 conflicts.add_path(path);
@@ -340,9 +394,25 @@ impl BatchBuilder<'_> {
     }
 }
 
-/// Returns whether `earlier` creates a file that `edit` modifies.
+/// Visits the files that both patches change, with their edits in that order. `paths` are those of `patch`.
+pub(super) fn visit_shared_edits(
+    objects: &NewObjects<'_>,
+    earlier_patch: Patch,
+    (patch, paths): (Patch, &ChangedPaths),
+    visit_file: &mut FileVisitor<'_, 2>,
+) -> Result<()> {
+    // The visit costs as much as its first patch has entries.
+    if paths.count_entries() > MAX_INDEXED_ENTRY_COUNT {
+        return visit_common_files(objects, [earlier_patch, patch], visit_file);
+    }
+    visit_common_files(objects, [patch, earlier_patch], &mut |path, [edit, earlier]| {
+        visit_file(path, [earlier, edit])
+    })
+}
+
+/// Returns whether `earlier` creates or removes a file that `edit` modifies.
 pub(super) fn may_be_rename(earlier: [Version; 2], edit: [Version; 2]) -> bool {
-    earlier[0].is_none() && edit.iter().all(Option::is_some)
+    earlier.contains(&None) && !edit.contains(&None)
 }
 
 /// Returns whether the change from `old` to `new` includes `edit`.
@@ -354,8 +424,35 @@ pub(super) fn adds_edit(
     Ok(match test_edit(objects, new, edit)? {
         Some(true) => test_edit(objects, old, edit)? != Some(true),
         // A diff can align repeated lines so that `edit` applies to its own result again.
-        _ => old != new && compare_merge(objects, [old, new], edit)? == Some(true),
+        _ => old != new && includes_rebased_edit(objects, [old, new], edit)?,
     })
+}
+
+/// Applies `edit` to `old`, and returns whether that changes it and `new` has that change.
+fn includes_rebased_edit(
+    objects: &NewObjects<'_>,
+    [old, new]: [Version; 2],
+    edit: [Version; 2],
+) -> Result<bool> {
+    let result = compare_merge(objects, [old, new], edit)?;
+    let [Some(base), Some(old), Some(edited), Some(new)] =
+        [edit[0], old, edit[1], new].map(|version| version.filter(is_regular_file))
+    else {
+        return Ok(result == Some(true));
+    };
+    if result != Some(false) || merge_values([base.1, old.1, edited.1]).is_some() {
+        return Ok(result == Some(true));
+    }
+    // The change may have further edits.
+    let (Some(rebased), Some(old), Some(new)) = (
+        merge_blobs(objects, [base.1, old.1, edited.1])?.filter(|text| is_mergeable(text)),
+        load_text(objects, &old.1)?,
+        load_text(objects, &new.1)?,
+    ) else {
+        return Ok(false);
+    };
+    Ok(old != rebased
+        && merge_lines(&objects.budget, [&old, &new, &rebased])?.is_some_and(|text| new == text))
 }
 
 /// Returns whether `edit` leaves `version` unchanged, or `None` if it conflicts with `version`.

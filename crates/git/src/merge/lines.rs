@@ -30,7 +30,11 @@ pub(super) fn load_text(objects: &NewObjects<'_>, oid: &ObjectId) -> Result<Opti
         return Ok(None);
     }
     let text = objects.load_data(oid, ObjectKind::Blob)?;
-    Ok((!is_binary(&text) && memchr::memchr_iter(b'\n', &text).count() <= MAX_LINE_COUNT).then_some(text))
+    Ok(is_mergeable(&text).then_some(text))
+}
+
+pub(super) fn is_mergeable(text: &[u8]) -> bool {
+    !is_binary(text) && memchr::memchr_iter(b'\n', text).count() <= MAX_LINE_COUNT
 }
 
 /// Merges the blobs of the base and of both sides. Returns `None` for a conflict.
@@ -45,7 +49,7 @@ pub(super) fn merge_blobs(objects: &NewObjects<'_>, oids: [ObjectId; 3]) -> Resu
 }
 
 /// Returns the hunks, and the number of lines that the shift of a hunk has matched again.
-fn compute_hunks(budget: &Budget<'_>, input: &InternedInput<&[u8]>) -> Result<(Vec<Hunk>, u32)> {
+pub(super) fn compute_hunks(budget: &Budget<'_>, input: &InternedInput<&[u8]>) -> Result<(Vec<Hunk>, u32)> {
     let run_diff = || {
         let mut diff = Diff::compute(Algorithm::Histogram, input);
         let (split_count, removal_count) = (diff.hunks().count(), diff.count_removals());
@@ -80,7 +84,7 @@ fn has_close_hunks(hunks: &[(usize, Hunk)], line_count: u32) -> bool {
 }
 
 /// Returns `None` for a conflict: different edits of the same or adjacent lines.
-fn merge_lines(budget: &Budget<'_>, [base, ours, theirs]: [&[u8]; 3]) -> Result<Option<Vec<u8>>> {
+pub(super) fn merge_lines(budget: &Budget<'_>, [base, ours, theirs]: [&[u8]; 3]) -> Result<Option<Vec<u8>>> {
     let (mut input, mut hunks, mut rematched_count) =
         (InternedInput::default(), Vec::<(usize, Hunk)>::new(), 0);
     input.update_before(split_lines(base));

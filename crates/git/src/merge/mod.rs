@@ -4,6 +4,7 @@
 mod ancestors;
 mod attributes;
 mod budget;
+mod changed_regions;
 mod conflicts;
 mod edit_filter;
 mod landed;
@@ -12,6 +13,7 @@ mod objects;
 mod patch_hashes;
 mod renames;
 mod repeated_edits;
+mod source_renames;
 mod tree_edits;
 mod trees;
 
@@ -26,8 +28,10 @@ use self::ancestors::{
     Ancestors, CommitSummary, MAX_RECORDED_COMMIT_COUNT, SOURCE_HEADER, list_boundary, load_summary,
 };
 use self::budget::MAX_LANDING_COST;
+use self::edit_filter::UndoFilter;
 use self::landed::SourceHistory;
 use self::objects::NewObjects;
+use self::source_renames::SourceStep;
 use self::trees::merge_trees;
 use crate::error::{check_limit, quote_bytes};
 use crate::{Error, ObjectKind, ObjectReader, Result};
@@ -242,6 +246,10 @@ impl<'a> BatchBuilder<'a> {
             effect.added_commits.push(new_commit);
             check_limit("max_landed_size", MAX_LANDED_SIZE, (self.objects.size - initial_size) as u64)?;
         }
+        if list_boundary(commits) != [self.tip] {
+            let steps = self.list_source_steps(commits, history)?;
+            self.check_source_renames(history, &steps, [self.objects.find_root_tree(&self.tip)?, tip_tree])?;
+        }
         Ok((effect, tip_tree))
     }
 
@@ -334,28 +342,52 @@ impl<'a> BatchBuilder<'a> {
             if new_commits.iter().any(|commit| commit.parents.len() != 1) {
                 break;
             }
+            // The new commits are linear, so their parent is the base that a merge would have if it knew the records.
+            let parent = new_commits.first().map_or(source.oid, |commit| commit.parents[0]);
+            let trees =
+                [self.objects.find_root_tree(&parent)?, self.objects.find_root_tree(&self.tip)?, source.tree];
+            let result = (self.check_merge_result(trees, merged_tree))
+                .and_then(|()| self.check_merged_files(commits, history, &copies, [base_tree, merged_tree]));
+            if !matches!(result, Err(MergeError::Conflict(_))) {
+                return result;
+            }
+            // Only a rebase skips the new commits that have landed without a record.
             let (object_count, result) =
                 (self.objects.count_objects(), self.rebase_commits(commits, history));
             self.check_equal_trees([result?.1, merged_tree])?;
             self.objects.truncate_objects(object_count);
             return Ok(());
         }
-        let mut patches = Vec::new();
-        for commit in new_commits {
-            if let [parent] = &commit.parents[..] {
-                patches.push([self.objects.find_root_tree(parent)?, commit.tree]);
-            }
-        }
+        self.check_merged_files(commits, history, &copies, [base_tree, merged_tree])
+    }
+
+    /// The part of [`Self::check_landed_commits`] that compares single files. `copies` have the records of `commits`.
+    fn check_merged_files(
+        &mut self,
+        commits: &[CommitSummary],
+        history: &mut SourceHistory,
+        copies: &[ObjectId],
+        [base_tree, merged_tree]: [ObjectId; 2],
+    ) -> MergeResult<()> {
+        let (source, mut steps) = (&commits[commits.len() - 1], self.list_source_steps(commits, history)?);
+        let mut patches = Vec::from_iter(steps.iter().filter(|step| !step.has_landed).map(|step| step.patch));
         let (result, total_patch) =
             ([self.objects.find_root_tree(&self.tip)?, merged_tree], [base_tree, source.tree]);
-        self.check_restored_edits(&copies, &patches, result)?;
+        self.check_restored_edits(copies, &patches, result)?;
         self.check_renamed_edits(history, source.oid, total_patch, result)?;
+        if patches != [total_patch] {
+            let step = SourceStep { commit: source.oid, patch: total_patch, has_landed: false };
+            self.check_source_renames(history, &[step], result)?;
+        }
+        steps.iter_mut().for_each(|step| step.commit = source.oid);
+        self.check_source_renames(history, &steps, result)?;
         patches.insert(0, total_patch);
         patches.dedup();
+        let mut filter = UndoFilter::default();
         for patch in patches {
             let similar_commits = self.list_similar_commits(history, source.oid, patch)?;
             self.check_repeated_edits(history, (source.oid, patch), result, similar_commits)?;
-            self.check_omitted_edits(patch, [base_tree, source.tree, merged_tree])?;
+            self.check_omitted_edits(&mut filter, patch, [base_tree, source.tree, merged_tree])?;
         }
         Ok(())
     }

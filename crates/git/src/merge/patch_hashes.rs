@@ -4,6 +4,7 @@ use foldhash::HashMap;
 use refquorum_types::ObjectId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::changed_regions::list_changed_regions;
 use super::lines::{COST_PER_LINE, load_text, split_lines};
 use super::objects::NewObjects;
 use super::tree_edits::{Version, get_tree, get_version, is_regular_file};
@@ -17,6 +18,8 @@ const MAX_COMPARISON_COST: u64 = 64 << 20;
 /// The files beyond this limit have no line hashes in the index.
 const MAX_LINE_HASH_COUNT: usize = 1024;
 const ROOT_HASH: u64 = 0;
+const LINE: usize = 0;
+const PAIR: usize = 1;
 
 /// The paths whose versions differ between two trees.
 pub(super) struct ChangedPaths {
@@ -94,6 +97,16 @@ impl ChangedPaths {
         self.others.iter().flat_map(|(hash, _)| [*hash, !hash]).chain(self.directories.iter().copied())
     }
 
+    /// Lists the keys of all patches that may change a file that this one removes.
+    pub fn list_removal_keys(&self) -> Vec<u64> {
+        let removals = self.others.iter().filter(|(_, [_, new])| new.is_none());
+        let mut keys = Vec::from_iter(removals.flat_map(|(hash, _)| [*hash, !hash]));
+        if !keys.is_empty() {
+            keys.extend(&self.directories);
+        }
+        keys
+    }
+
     /// The hash of a path stands for any change of it, and its complement for a change without line hashes.
     pub fn compute_line_hashes(&self, objects: &NewObjects<'_>, search: LineSearch) -> Result<LineHashes> {
         let (mut hashes, initial_cost, mut line_hash_count) =
@@ -140,34 +153,58 @@ fn compute_file_hashes(
     let [Some(old), Some(new)] = versions.map(|version| version.filter(is_regular_file)) else {
         return Ok(None);
     };
-    let [mut line_counts, mut pair_counts] = <[HashMap<u64, [u32; 2]>; 2]>::default();
-    for (side, (_, oid)) in [old, new].into_iter().enumerate() {
-        let Some(text) = load_text(objects, &oid)?.filter(|_| old.0 == new.0) else { return Ok(None) };
-        let (mut previous_hash, mut line_count) = (!path_hash, 0);
-        for line in split_lines(&text).chain([&b""[..]]) {
-            pair_counts.entry(xxh3_64_with_seed(line, previous_hash)).or_default()[side] += 1;
-            (previous_hash, line_count) = (xxh3_64_with_seed(line, path_hash), line_count + 1);
-            line_counts.entry(previous_hash).or_default()[side] += 1;
-        }
-        objects.budget.charge_cost(2 * COST_PER_LINE * line_count)?;
+    if old.0 != new.0 {
+        return Ok(None);
     }
-    let encode_change = |(hash, [old, new]): (&u64, &[u32; 2])| {
-        (old != new).then(|| if old < new { *hash } else { !hash } as u32)
+    let (Some(old), Some(new)) = (load_text(objects, &old.1)?, load_text(objects, &new.1)?) else {
+        return Ok(None);
     };
-    let index_hashes = Vec::from_iter(line_counts.iter().chain(&pair_counts).filter_map(encode_change));
-    let unique_hashes = Vec::from_iter(
-        line_counts
-            .iter()
-            .chain(&pair_counts)
-            .filter(|(_, counts)| counts.contains(&0))
-            .filter_map(encode_change),
-    );
-    let search_hashes = match search == LineSearch::Exhaustive || unique_hashes.is_empty() {
-        true => pair_counts.iter().filter_map(encode_change).collect(),
-        false => unique_hashes,
-    };
+    // The change of the count of each line and of each pair, and its count in `old`.
+    let mut counts = <[HashMap<u64, (i32, i32)>; 2]>::default();
+    for region in list_changed_regions(&objects.budget, [&old, &new])? {
+        for (lines, growth) in region.into_iter().zip([-1, 1]) {
+            objects.budget.charge_cost(2 * COST_PER_LINE * lines.len())?;
+            visit_line_hashes(path_hash, lines, |kind, hash| {
+                counts[kind].entry(hash).or_default().0 += growth
+            });
+        }
+    }
+    counts.iter_mut().for_each(|counts| counts.retain(|_, (growth, _)| *growth != 0));
+    let encode_change =
+        |(hash, (growth, _)): (&u64, &(i32, i32))| if *growth > 0 { *hash } else { !hash } as u32;
+    let mut search_hashes = Vec::new();
+    if search == LineSearch::Unique {
+        objects.budget.charge_cost(COST_PER_LINE * memchr::memchr_iter(b'\n', &old).count())?;
+        let lines = [&b""[..]].into_iter().chain(split_lines(&old)).chain([&b""[..]]);
+        visit_line_hashes(path_hash, lines, |kind, hash| {
+            counts[kind].get_mut(&hash).into_iter().for_each(|(_, old_count)| *old_count += 1)
+        });
+        let changes = counts.iter().flatten();
+        search_hashes
+            .extend(changes.filter(|(_, (growth, count))| [0, -growth].contains(count)).map(encode_change));
+    }
+    if search_hashes.is_empty() {
+        search_hashes.extend(counts[PAIR].iter().map(encode_change));
+    }
+    let index_hashes = Vec::from_iter(counts.iter().flatten().map(encode_change));
     // Lines can move without a change of the pairs.
     Ok((!search_hashes.is_empty()).then_some(LineHashes { index_hashes, search_hashes }))
+}
+
+/// Visits the hash of each [`LINE`] and of each [`PAIR`] of consecutive lines.
+fn visit_line_hashes<'a>(
+    path_hash: u64,
+    lines: impl IntoIterator<Item = &'a [u8]>,
+    mut visit_hash: impl FnMut(usize, u64),
+) {
+    let mut previous_hash = None;
+    for line in lines {
+        let hash = xxh3_64_with_seed(line, path_hash);
+        visit_hash(LINE, hash);
+        if let Some(previous_hash) = previous_hash.replace(hash) {
+            visit_hash(PAIR, xxh3_64_with_seed(line, previous_hash));
+        }
+    }
 }
 
 pub(super) fn has_common_hash(left: &[u32], right: &[u32]) -> bool {

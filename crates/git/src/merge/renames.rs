@@ -57,10 +57,7 @@ impl RenameSearch {
 
     /// `path` is a file of the base that the side lacks.
     pub fn find_destination(&mut self, objects: &NewObjects<'_>, path: &Path) -> Result<Destination> {
-        let candidates = match &mut self.candidates {
-            Some(candidates) => candidates,
-            None => self.candidates.insert(Candidates::collect_files(objects, self.trees)?),
-        };
+        let candidates = self.load_candidates(objects)?;
         if candidates.entry_count > MAX_COMPARED_ENTRY_COUNT {
             return Ok(Destination::Unknown);
         }
@@ -71,6 +68,36 @@ impl RenameSearch {
             Some([]) => Destination::Deleted,
             Some([target]) => Destination::Renamed(candidates.files[ADDED][*target].path.clone()),
             _ => Destination::Unknown,
+        })
+    }
+
+    /// Like [`Self::find_destination`], with each equal or else each similar file if the destination is unknown.
+    pub fn list_possible_destinations(
+        &mut self,
+        objects: &NewObjects<'_>,
+        path: &Path,
+    ) -> Result<Vec<Vec<Vec<u8>>>> {
+        let candidates = self.load_candidates(objects)?;
+        let Ok(source) = candidates.files[DELETED].binary_search_by(|file| file.path[..].cmp(path)) else {
+            return Ok(Vec::new());
+        };
+        let equal_targets = candidates.indexes_by_oid[&candidates.files[DELETED][source].oid][ADDED].clone();
+        let targets = match candidates.find_targets(objects, source)? {
+            Some(targets) => targets,
+            None if !equal_targets.is_empty() => equal_targets,
+            None => {
+                objects.budget.charge_cost(COST_PER_CANDIDATE * candidates.unpaired_indexes[ADDED].len())?;
+                candidates.list_similar_files(objects, ADDED, |target| [source, target])?.unwrap_or_default()
+            }
+        };
+        let paths = targets.into_iter().map(|target| &candidates.files[ADDED][target].path);
+        paths.map(|path| charge_path(objects, path).map(|()| path.clone())).collect()
+    }
+
+    fn load_candidates(&mut self, objects: &NewObjects<'_>) -> Result<&mut Candidates> {
+        Ok(match &mut self.candidates {
+            Some(candidates) => candidates,
+            absent => absent.insert(Candidates::collect_files(objects, self.trees)?),
         })
     }
 }

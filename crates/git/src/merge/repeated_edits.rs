@@ -13,7 +13,7 @@ use super::tree_edits::{Path, Version, apply_edits, charge_path, find_version, v
 use super::{BatchBuilder, MergeResult};
 use crate::Result;
 
-/// For each former path of a file, its path and its edit in the checked patch.
+/// For each other path that a file has had, its path and its edit in the checked patch.
 type FormerPaths = BTreeMap<Vec<Vec<u8>>, (Vec<Vec<u8>>, [Version; 2])>;
 
 /// The state of one call of [`BatchBuilder::check_repeated_edits`].
@@ -22,10 +22,10 @@ struct RepetitionCheck {
     result: Patch,
     /// From the checked patch to `result`. Only an edit that the branch has made before starts it.
     renames: RenameSearch,
-    /// The renames that have been followed: the commit, its new path, and the path in the checked patch.
+    /// The renames that have been followed: the commit, the path at which it was found, and the path in the checked patch.
     visited_renames: BTreeSet<(ObjectId, [Vec<Vec<u8>>; 2])>,
-    /// Each element has the files of one commit.
-    pending_paths: Vec<FormerPaths>,
+    /// Each element has the files of one commit, and a tree that has them.
+    pending_paths: Vec<(ObjectId, FormerPaths)>,
     conflicts: Conflicts,
 }
 
@@ -37,23 +37,31 @@ impl RepetitionCheck {
         history: &mut SourceHistory,
         commits: &[(ObjectId, Patch)],
         patch: Patch,
-        former_paths: &FormerPaths,
+        (origin_tree, former_paths): (ObjectId, &FormerPaths),
     ) -> Result<()> {
-        for &(oid, [old_tree, new_tree]) in commits {
-            let mut new_paths = FormerPaths::new();
-            visit_common_files(objects, [[old_tree, new_tree], patch], &mut |path, [mut earlier, edit]| {
+        for &(oid, trees @ [old_tree, new_tree]) in commits {
+            // The paths of the files before and after the commit.
+            let mut other_paths = <[FormerPaths; 2]>::default();
+            visit_common_files(objects, [trees, patch], &mut |path, [mut earlier, edit]| {
                 let checked_path = former_paths.get(path).map_or(path, |(path, _)| path);
-                if may_be_rename(earlier, edit)
-                    && let Destination::Renamed(old_path) = (history.origin_searches.entry(oid))
-                        .or_insert_with(|| RenameSearch::new(new_tree, old_tree))
-                        .find_destination(objects, path)?
+                let (side, mut paths) = (usize::from(earlier[1].is_none()), Vec::new());
+                if may_be_rename(earlier, edit) && earlier[1].is_none() {
+                    paths = history.list_new_paths(objects, origin_tree, trees, path)?;
+                } else if may_be_rename(earlier, edit)
+                    && let Destination::Renamed(old_path) =
+                        history.get_rename_search([new_tree, old_tree]).find_destination(objects, path)?
                 {
                     earlier[0] = find_version(objects, old_tree, &old_path)?;
-                    [path, checked_path, &old_path, checked_path]
-                        .into_iter()
-                        .try_for_each(|path| charge_path(objects, path))?;
-                    if self.visited_renames.insert((oid, [path.to_vec(), checked_path.to_vec()])) {
-                        new_paths.insert(old_path, (checked_path.to_vec(), edit));
+                    paths.push(old_path);
+                }
+                if !paths.is_empty()
+                    && self.visited_renames.insert((oid, [path.to_vec(), checked_path.to_vec()]))
+                {
+                    for other_path in paths {
+                        [path, checked_path, &other_path, checked_path]
+                            .into_iter()
+                            .try_for_each(|path| charge_path(objects, path))?;
+                        other_paths[side].insert(other_path, (checked_path.to_vec(), edit));
                     }
                 }
                 if earlier[0] != earlier[1] && adds_edit(objects, earlier, edit)? {
@@ -61,7 +69,8 @@ impl RepetitionCheck {
                 }
                 Ok(())
             })?;
-            self.pending_paths.extend((!new_paths.is_empty()).then_some(new_paths));
+            self.pending_paths
+                .extend(trees.into_iter().zip(other_paths).filter(|(_, paths)| !paths.is_empty()));
         }
         Ok(())
     }
@@ -89,10 +98,13 @@ impl RepetitionCheck {
     }
 }
 
-/// Returns a patch whose trees have only the files of `former_paths`.
-fn build_renamed_patch(objects: &mut NewObjects<'_>, former_paths: &FormerPaths) -> Result<Patch> {
+/// Returns a patch whose trees have only the files of `modifications`, which are sorted and not empty.
+pub(super) fn build_patch<'a>(
+    objects: &mut NewObjects<'_>,
+    modifications: impl Iterator<Item = (&'a Vec<Vec<u8>>, &'a [Version; 2])> + Clone,
+) -> Result<Patch> {
     let [old, new] = [0, 1].map(|side| {
-        let edits = Vec::from_iter(former_paths.iter().map(|(path, (_, edit))| (path.clone(), edit[side])));
+        let edits = Vec::from_iter(modifications.clone().map(|(path, edit)| (path.clone(), edit[side])));
         apply_edits(objects, None, &edits, 0)
             .map(|tree| tree.expect("each side of a modification has a file"))
     });
@@ -111,6 +123,9 @@ impl BatchBuilder<'_> {
         result: Patch,
         similar_commits: Vec<(ObjectId, Patch)>,
     ) -> MergeResult<()> {
+        if similar_commits.is_empty() {
+            return Ok(());
+        }
         let object_count = self.objects.count_objects();
         let mut check = RepetitionCheck {
             tip_tree: self.objects.find_root_tree(&self.tip)?,
@@ -120,11 +135,19 @@ impl BatchBuilder<'_> {
             pending_paths: Vec::new(),
             conflicts: Conflicts::default(),
         };
-        check.compare_commits(&self.objects, history, &similar_commits, patch, &FormerPaths::new())?;
-        while let Some(former_paths) = check.pending_paths.pop() {
-            let renamed_patch = build_renamed_patch(&mut self.objects, &former_paths)?;
+        let base_tree = self.objects.find_root_tree(&history.get_fork_point(commit))?;
+        check.compare_commits(
+            &self.objects,
+            history,
+            &similar_commits,
+            patch,
+            (base_tree, &FormerPaths::new()),
+        )?;
+        while let Some((tree, former_paths)) = check.pending_paths.pop() {
+            let renamed_patch =
+                build_patch(&mut self.objects, former_paths.iter().map(|(path, (_, edit))| (path, edit)))?;
             let commits = self.list_similar_commits(history, commit, renamed_patch)?;
-            check.compare_commits(&self.objects, history, &commits, renamed_patch, &former_paths)?;
+            check.compare_commits(&self.objects, history, &commits, renamed_patch, (tree, &former_paths))?;
             self.objects.truncate_objects(object_count);
         }
         check.conflicts.check_empty()

@@ -16,7 +16,7 @@ pub(super) type Path = [Vec<u8>];
 pub(super) type Version = Option<(FileMode, ObjectId)>;
 pub(super) type Edit = (Vec<Vec<u8>>, Version);
 type ChangedEntries = BTreeMap<Vec<u8>, [Version; 2]>;
-type FileVisitor<'a, const N: usize> = dyn FnMut(&Path, [[Version; 2]; N]) -> Result<()> + 'a;
+pub(super) type FileVisitor<'a, const N: usize> = dyn FnMut(&Path, [[Version; 2]; N]) -> Result<()> + 'a;
 
 /// Bounds the recursion.
 const MAX_PATH_DEPTH: u64 = 256;

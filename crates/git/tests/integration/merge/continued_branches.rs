@@ -160,6 +160,14 @@ fn check_sequences(seeds: Range<u64>) {
                             (agreed_count + 1, landed_count + u32::from(tree.is_some()));
                     }
                     let Ok(oid) = result else {
+                        assert!(
+                            matches!(
+                                result,
+                                Err(MergeError::Conflict(_)
+                                    | MergeError::Other(refquorum_git::Error::InvalidRequest(_)))
+                            ),
+                            "{context}, result={result:?}"
+                        );
                         heads[agent] = tip;
                         continue;
                     };

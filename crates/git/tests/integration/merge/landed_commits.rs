@@ -282,8 +282,13 @@ fn check_cherry_pick(cherry_pick_message: &'static str, other_count: usize, suff
         commit_edits(&repository, parent, "Add", &[("other", Some(&index.to_string()))])
     });
     let source = commit_file(&repository, cherry_pick, "next", "text");
-    let result = land_change(&repository, tip, source, Rebase).unwrap();
-    assert_eq!(read_file(&repository, result, "file").unwrap(), landed_text, "the edit is applied twice");
+    let result = land_change(&repository, tip, source, Rebase);
+    if suffix.is_empty() {
+        assert_eq!(read_file(&repository, result.unwrap(), "file").unwrap(), landed_text);
+    } else {
+        // No commit of the branch is a copy, so nothing proves that the edit is not new.
+        assert_conflict(result);
+    }
     assert_conflict(land_change(&repository, commit_items(tip, "Revert", &[12]), source, Rebase));
 }
 
@@ -302,9 +307,7 @@ fn recognizes_a_cherry_pick_with_another_message() {
     check_cherry_pick("Add again", 0, "");
 }
 
-/// Shows the open bug B974.
 #[test]
-#[should_panic(expected = "the edit is applied twice")]
 fn recognizes_a_cherry_pick_of_a_part_of_a_commit() {
     check_cherry_pick("Add", 0, "suffix\n");
 }
@@ -502,9 +505,7 @@ fn rejects_an_edit_that_the_branch_has_undone_before_a_rename_in_two_commits() {
     );
 }
 
-/// Shows the open bug B974.
 #[test]
-#[should_panic(expected = "result=Ok")]
 fn rejects_an_undone_edit_of_a_file_that_the_source_renames() {
     let (repository, base, tip) = create_branch();
     let tip =
@@ -515,9 +516,7 @@ fn rejects_an_undone_edit_of_a_file_that_the_source_renames() {
     assert!(matches!(result, Err(MergeError::Conflict(_))), "result={result:?}");
 }
 
-/// Shows the open bug B974.
 #[test]
-#[should_panic(expected = "result=Ok")]
 fn rejects_an_edit_undone_under_an_intermediate_name_before_a_rename_in_two_commits() {
     let (repository, base, tip) = create_branch();
     let tip = commit_rename(&repository, tip, "file", "intermediate");
@@ -532,9 +531,7 @@ fn rejects_an_edit_undone_under_an_intermediate_name_before_a_rename_in_two_comm
     ));
 }
 
-/// Shows the open bug B974.
 #[test]
-#[should_panic(expected = "result=Ok")]
 fn rejects_an_undone_edit_that_only_a_merge_commit_has_made() {
     let (repository, base, tip) = create_branch();
     let parents = [tip, commit_file(&repository, base, "side", "text")];
@@ -572,4 +569,151 @@ fn applies_a_cherry_pick_of_an_edit_that_a_squash_has_never_brought_to_the_branc
         land_change(&repository, tip, commit_file(&repository, first, "file", "a\nb\nC\n"), Squash).unwrap();
     let tip = land_change(&repository, tip, cherry_pick, Rebase).unwrap();
     assert_eq!(read_file(&repository, tip, "file").unwrap(), "A\nb\nC\n");
+}
+
+/// Commits `texts` to `path`, one after the other.
+fn commit_texts(repository: &Repository, parent: ObjectId, path: &str, texts: &[&str]) -> ObjectId {
+    texts.iter().fold(parent, |parent, text| commit_file(repository, parent, path, text))
+}
+
+fn commit_copy_and_deletion(
+    repository: &Repository,
+    parent: ObjectId,
+    old_path: &str,
+    new_path: &str,
+) -> ObjectId {
+    let copy = commit_file(repository, parent, new_path, &read_file(repository, parent, old_path).unwrap());
+    commit_edits(repository, copy, "Delete", &[(old_path, None)])
+}
+
+#[test]
+fn rejects_only_the_undone_edit_of_a_file_that_the_source_renames_in_any_way() {
+    let (repository, text) = (Repository::new(SHA1), build_numbered_text());
+    let (base, undone_text) = (repository.commit_files(None, &[("file", &text)]).0, format!("debug\n{text}"));
+    let tip = commit_texts(&repository, base, "file", &[&undone_text, &text]);
+    let rename = commit_rename(&repository, base, "file", "renamed");
+    let landed_tip = land_change(&repository, tip, rename, Rebase).unwrap();
+    for edited_text in [undone_text.clone(), format!("new\n{text}")] {
+        let final_text = format!("{edited_text}last\n");
+        let edit_file = |parent| commit_file(&repository, parent, "renamed", &edited_text);
+        let intermediate = commit_rename(&repository, base, "file", "a/b");
+        let edit = commit_edits(&repository, base, "Edit", &[("file", Some(&edited_text))]);
+        let cases = [
+            (tip, edit_file(rename)),
+            (landed_tip, edit_file(rename)),
+            (tip, edit_file(commit_rename(&repository, intermediate, "a/b", "renamed"))),
+            (tip, edit_file(commit_copy_and_deletion(&repository, base, "file", "renamed"))),
+            (
+                tip,
+                commit_edits(&repository, base, "Move", &[("file", None), ("renamed", Some(&edited_text))]),
+            ),
+            (tip, commit_rename(&repository, edit, "file", "renamed")),
+        ];
+        for (index, (tip, source)) in cases.into_iter().enumerate() {
+            let source = commit_file(&repository, source, "renamed", &final_text);
+            // Git cannot merge two different files that both sides have added at one path.
+            for method in [Rebase, Squash, Merge].into_iter().take(if tip == landed_tip { 1 } else { 3 }) {
+                let result = land_change(&repository, tip, source, method);
+                let context = format!("index={index}, method={method:?}, result={result:?}");
+                if edited_text == undone_text {
+                    assert!(matches!(result, Err(MergeError::Conflict(_))), "{context}");
+                } else {
+                    assert_eq!(
+                        read_file(&repository, result.expect(&context), "renamed").unwrap(),
+                        final_text
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn rejects_only_the_edit_undone_between_two_ambiguous_or_split_renames() {
+    let (repository, text) = (Repository::new(SHA1), build_numbered_text());
+    let (base, undone_text) = (repository.commit_files(None, &[("file", &text)]).0, format!("debug\n{text}"));
+    let ambiguous_edits = [("file", None), ("copy", Some(&text[..])), ("intermediate", Some(&text[..]))];
+    let renames = [
+        commit_copy_and_deletion(&repository, base, "file", "intermediate"),
+        commit_edits(&repository, base, "Split", &ambiguous_edits),
+    ];
+    for rename in renames {
+        let tip = commit_texts(&repository, rename, "intermediate", &[&undone_text, &text]);
+        let tip = commit_copy_and_deletion(&repository, tip, "intermediate", "file");
+        for method in [Rebase, Squash, Merge] {
+            let land_text = |text: &str| {
+                land_change(&repository, tip, commit_file(&repository, base, "file", text), method)
+            };
+            assert_conflict(land_text(&undone_text));
+            land_text(&format!("new\n{text}")).unwrap();
+        }
+    }
+}
+
+#[test]
+fn repeats_an_edit_that_a_merge_commit_has_only_taken_from_a_parent() {
+    let (repository, base, side) = create_branch();
+    let edit = commit_file(&repository, base, "file", "A\nb\nc\n");
+    let (pull, revert) = (
+        land_change(&repository, side, edit, Merge).unwrap(),
+        commit_file(&repository, edit, "file", "a\nb\nc\n"),
+    );
+    let tip = land_change(&repository, revert, pull, Merge).unwrap();
+    let source = commit_edits(&repository, revert, "Edit again", &[("file", Some("A\nb\nc\n"))]);
+    for method in [Rebase, Squash, Merge] {
+        let oid = land_change(&repository, tip, source, method).unwrap();
+        assert_eq!(read_file(&repository, oid, "file").unwrap(), "A\nb\nc\n");
+    }
+}
+
+#[test]
+fn squashes_a_continued_source_that_has_undone_its_own_conflicting_edit() {
+    let (repository, base, _) = create_branch();
+    let first = commit_file(&repository, base, "first", "text");
+    let tip = land_change(&repository, commit_file(&repository, base, "file", "warn\nb\nc\n"), first, Squash)
+        .unwrap();
+    let source = commit_texts(&repository, first, "file", &["debug\nb\nc\n", "a\nb\nc\n"]);
+    let [source, expected] = [source, tip].map(|parent| commit_file(&repository, parent, "second", "text"));
+    for method in [Squash, Merge] {
+        let oid = land_change(&repository, tip, source, method).unwrap();
+        assert_eq!(read_tree(&repository, &oid), read_tree(&repository, &expected));
+    }
+}
+
+#[test]
+fn rejects_a_squash_that_would_omit_the_revert_of_a_landed_line_that_has_changed_since() {
+    let (repository, base, tip) = create_branch();
+    let first = commit_file(&repository, base, "file", "A\nb\nc\n");
+    let tip =
+        commit_file(&repository, land_change(&repository, tip, first, Squash).unwrap(), "file", "A2\nb\nc\n");
+    assert_conflict(land_change(
+        &repository,
+        tip,
+        commit_file(&repository, first, "file", "a\nb\nc\n"),
+        Squash,
+    ));
+}
+
+#[test]
+fn rejects_a_squash_that_would_omit_a_revert_between_repeated_lines() {
+    let build_text = |values: [u8; 3]| {
+        String::from_iter((0..3).map(|index| format!("item {index}\n{{\nflag={}\n}}\n", values[index])))
+    };
+    let repository = Repository::new(SHA1);
+    let base = repository.commit_files(None, &[("file", &build_text([0, 1, 0]))]).0;
+    // The edits of the branch leave the count of each line and of each pair of lines unchanged.
+    let tip = commit_file(&repository, base, "file", &build_text([1, 0, 0]));
+    let source = commit_texts(&repository, base, "file", &[&build_text([1, 1, 0]), &build_text([0, 1, 0])]);
+    assert_conflict(land_change(&repository, tip, source, Squash));
+}
+
+#[test]
+fn squashes_a_source_that_has_reverted_and_repeated_a_reverted_commit() {
+    let (repository, base, tip) = create_branch();
+    let first = commit_file(&repository, base, "file", "A\nb\nc\n");
+    let tip =
+        commit_file(&repository, land_change(&repository, tip, first, Squash).unwrap(), "file", "a\nb\nc\n");
+    let source = commit_texts(&repository, first, "file", &["a\nb\nc\n", "A\nb\nc\n", "A\nb\nC\n"]);
+    let oid = land_change(&repository, tip, source, Squash).unwrap();
+    assert_eq!(read_file(&repository, oid, "file").unwrap(), "A\nb\nC\n");
 }

@@ -312,3 +312,24 @@ fn rebases_many_commits_across_the_move_of_a_large_directory() {
     let oid = land_change(&repository, tip, source, Rebase).unwrap();
     assert_eq!(read_tree(&repository, &oid), store_root("new", 90).1);
 }
+
+#[test]
+fn squashes_many_commits_of_a_large_file_that_the_branch_has_changed() {
+    let repository = Repository::new(SHA1);
+    let commit_lines =
+        |parent, lines: &[String]| repository.commit_files(parent, &[("file", &lines.concat())]).0;
+    let mut lines = Vec::from_iter((0..20_000).map(|index| format!("package-{index} 1.0.0\n")));
+    let base = commit_lines(None, &lines);
+    let tip = commit_lines(Some(base), &[&lines[..19_999], &["hotfix\n".into()]].concat());
+    let first = repository.commit_files(Some(base), &[("notes", "text")]).0;
+    let source = (0..400).fold(first, |parent, number| {
+        (0..5)
+            .for_each(|offset| lines[(5 * number + offset) * 7919 % 19_990] = format!("{number}.{offset}\n"));
+        commit_lines(Some(parent), &lines)
+    });
+    lines[19_999] = "hotfix\n".into();
+    for tip in [tip, land_change(&repository, tip, first, Squash).unwrap()] {
+        let oid = land_change(&repository, tip, source, Squash).unwrap();
+        assert_eq!(read_file(&repository, oid, "file").unwrap(), lines.concat());
+    }
+}

@@ -1,0 +1,168 @@
+//! Finds the edits that the branch has made and undone in a file that the source renames.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use refquorum_types::ObjectId;
+
+use super::ancestors::CommitSummary;
+use super::landed::{Patch, SourceHistory, visit_shared_edits};
+use super::patch_hashes::{ChangedPaths, MAX_SEARCHED_ENTRY_COUNT};
+use super::repeated_edits::build_patch;
+use super::tree_edits::{Version, charge_path, find_version, is_regular_file, visit_common_files};
+use super::{BatchBuilder, MergeResult};
+use crate::Result;
+
+type OwnedPath = Vec<Vec<u8>>;
+type Modifications = BTreeMap<OwnedPath, [Version; 2]>;
+
+/// One or more consecutive commits of a source.
+pub(super) struct SourceStep {
+    /// No commit of the branch that this one reaches is compared with the step.
+    pub commit: ObjectId,
+    pub patch: Patch,
+    pub has_landed: bool,
+}
+
+/// A file that the branch has changed and the source has renamed.
+#[derive(Clone)]
+struct RenamedFile {
+    original_path: OwnedPath,
+    /// The tree in which the file has got its current path.
+    origin_tree: ObjectId,
+}
+
+impl BatchBuilder<'_> {
+    /// Returns a step for each of `commits` that has one parent and has not landed, and one for the landed commits before it.
+    pub(super) fn list_source_steps(
+        &self,
+        commits: &[CommitSummary],
+        history: &SourceHistory,
+    ) -> Result<Vec<SourceStep>> {
+        let mut steps = Vec::new();
+        for commit in commits.iter().filter(|commit| !history.landed_oids.contains(&commit.oid)) {
+            let [parent] = commit.parents[..] else { continue };
+            let (parent_tree, fork_point) =
+                (self.objects.find_root_tree(&parent)?, history.get_fork_point(parent));
+            if fork_point != parent && history.landed_oids.contains(&parent) {
+                let patch = [self.objects.find_root_tree(&fork_point)?, parent_tree];
+                steps.push(SourceStep { commit: parent, patch, has_landed: true });
+            }
+            steps.push(SourceStep {
+                commit: commit.oid,
+                patch: [parent_tree, commit.tree],
+                has_landed: false,
+            });
+        }
+        Ok(steps)
+    }
+
+    /// Like [`Self::check_repeated_edits`], for the files that `steps` rename, at the paths that they have had before.
+    pub(super) fn check_source_renames(
+        &mut self,
+        history: &mut SourceHistory,
+        steps: &[SourceStep],
+        result: Patch,
+    ) -> MergeResult<()> {
+        let mut files = BTreeMap::new();
+        for step in steps {
+            let origin_tree = self.objects.find_root_tree(&history.get_fork_point(step.commit))?;
+            for path in self.list_removed_branch_files(history, step)? {
+                files.entry(path.clone()).or_insert(RenamedFile { original_path: path, origin_tree });
+            }
+        }
+        if files.is_empty() {
+            return Ok(());
+        }
+        let step_edits = steps.iter().map(|step| self.follow_files(history, step, &mut files));
+        let step_edits = step_edits.collect::<Result<Vec<_>>>()?;
+        // A file with several possible paths is in several elements.
+        let mut results = Vec::<Modifications>::new();
+        for (path, RenamedFile { original_path, .. }) in files {
+            let find_file =
+                |tree, path| find_version(&self.objects, tree, path).map(|file| file.filter(is_regular_file));
+            let tip_version = find_file(result[0], &path)?.or(find_file(result[0], &original_path)?);
+            let versions = [tip_version, find_file(result[1], &path)?];
+            if versions.contains(&None) || versions[0] == versions[1] {
+                continue;
+            }
+            match results.iter_mut().find(|result| !result.contains_key(&original_path)) {
+                Some(result) => drop(result.insert(original_path, versions)),
+                None => results.push(Modifications::from([(original_path, versions)])),
+            }
+        }
+        let object_count = self.objects.count_objects();
+        for result in results {
+            for (step, edits) in steps.iter().zip(&step_edits) {
+                let edits = edits.iter().filter(|(path, _)| result.contains_key(*path));
+                if edits.clone().next().is_none() {
+                    continue;
+                }
+                let results = edits.clone().map(|(path, _)| (path, &result[path]));
+                let (patch, result) =
+                    (build_patch(&mut self.objects, edits)?, build_patch(&mut self.objects, results)?);
+                let similar_commits = self.list_similar_commits(history, step.commit, patch)?;
+                self.check_repeated_edits(history, (step.commit, patch), result, similar_commits)?;
+                self.objects.truncate_objects(object_count);
+            }
+        }
+        Ok(())
+    }
+
+    /// Lists the files that `step` removes and a commit of the branch has written.
+    fn list_removed_branch_files(
+        &mut self,
+        history: &mut SourceHistory,
+        step: &SourceStep,
+    ) -> Result<BTreeSet<OwnedPath>> {
+        let paths = ChangedPaths::compare_trees(&self.objects, step.patch, MAX_SEARCHED_ENTRY_COUNT)?;
+        let mut removed_paths = BTreeSet::new();
+        for oid in self.ancestors.list_commits_by_keys(&self.objects, &paths.list_removal_keys())? {
+            if self.is_candidate(history, step.commit, oid)? {
+                let (objects, earlier_patch) = (&self.objects, self.load_patch(oid)?);
+                visit_shared_edits(
+                    objects,
+                    earlier_patch,
+                    (step.patch, &paths),
+                    &mut |path, [earlier, edit]| {
+                        if earlier[1].is_some() && edit[1].is_none() && removed_paths.insert(path.to_vec()) {
+                            charge_path(objects, path)?;
+                        }
+                        Ok(())
+                    },
+                )?;
+            }
+        }
+        Ok(removed_paths)
+    }
+
+    /// Applies the renames of `step` to the keys of `files`. Returns its new edits of them, by their original paths.
+    fn follow_files(
+        &self,
+        history: &mut SourceHistory,
+        step: &SourceStep,
+        files: &mut BTreeMap<OwnedPath, RenamedFile>,
+    ) -> Result<Modifications> {
+        let (objects, mut edits, mut renamed_files) = (&self.objects, Modifications::new(), Vec::new());
+        visit_common_files(objects, [step.patch], &mut |path, [mut edit]| {
+            let Some(RenamedFile { original_path, origin_tree }) = files.get(path).cloned() else {
+                return Ok(());
+            };
+            charge_path(objects, &original_path)?;
+            if edit[1].is_none() {
+                files.remove(path);
+                for new_path in history.list_new_paths(objects, origin_tree, step.patch, path)? {
+                    edit[1] = find_version(objects, step.patch[1], &new_path)?;
+                    let file =
+                        RenamedFile { original_path: original_path.clone(), origin_tree: step.patch[1] };
+                    renamed_files.push((new_path, file));
+                }
+            }
+            if !step.has_landed && !edit.contains(&None) && edit[0] != edit[1] {
+                edits.insert(original_path, edit);
+            }
+            Ok(())
+        })?;
+        files.extend(renamed_files);
+        Ok(edits)
+    }
+}
