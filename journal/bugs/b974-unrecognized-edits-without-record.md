@@ -12,4 +12,4 @@
 | A diff aligns the edit differently, and the branch's commit has more edits in that file. | The edit is applied to that commit's old version, and the commit has made it if its new version includes that change. | `recognizes_a_cherry_pick_of_a_part_of_a_commit` |
 
 - **Cost:** One more comparison of trees for each commit of a source that is no fast-forward, and for each merge commit of the branch. Two more file merges for a candidate that lacks the edit and passes the filter of B854.
-- **Limits:** Files are related only by Git's rules for a rename. Lines that move to a file with less than 50% of common content are a new edit.
+- **Limits:** Files are related only by Git's rules for a rename. Lines that move to a file with less than 50% of common content are a new edit. The unit of the comparison is a commit's whole edit of a file, so an edit is new if the branch has only ever had a part of it.

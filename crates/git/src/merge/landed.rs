@@ -239,7 +239,8 @@ impl BatchBuilder<'_> {
                     }
                     let mut changes = vec![earlier];
                     for parent in &parents[1..] {
-                        let version = find_version(objects, objects.find_root_tree(parent)?, path)?;
+                        let version = find_version(objects, objects.find_root_tree(parent)?, path)?
+                            .filter(|(mode, _)| !mode.is_tree());
                         if version == earlier[1] {
                             return Ok(());
                         }

@@ -717,3 +717,16 @@ fn squashes_a_source_that_has_reverted_and_repeated_a_reverted_commit() {
     let oid = land_change(&repository, tip, source, Squash).unwrap();
     assert_eq!(read_file(&repository, oid, "file").unwrap(), "A\nb\nC\n");
 }
+
+#[test]
+fn repeats_a_deletion_that_a_merge_commit_has_taken_from_a_parent_with_a_directory() {
+    let (repository, base, side) = create_branch();
+    let commit_deletion = |parent, path| commit_edits(&repository, parent, "Delete", &[(path, None)]);
+    let directory = commit_file(&repository, commit_deletion(base, "file"), "file/entry", "text");
+    let pull = land_change(&repository, side, directory, Merge).unwrap();
+    let [tip, source] = [pull, directory].map(|parent| commit_deletion(parent, "file/entry"));
+    let source = commit_file(&repository, source, "file", "a\nb\nc\n");
+    let tip = land_change(&repository, tip, source, Rebase).unwrap();
+    let tip = land_change(&repository, tip, commit_deletion(source, "file"), Rebase).unwrap();
+    assert_eq!(read_file(&repository, tip, "file"), None);
+}
