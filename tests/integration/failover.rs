@@ -135,6 +135,32 @@ fn write_continues_after_replicas_that_cannot_open_connections() {
     }
 }
 
+/// B902
+#[test]
+fn cluster_feed_continues_after_a_reader_that_cannot_open_connections() {
+    let cluster = start_cluster(&[]);
+    let routes = cluster.call_api(WEST_1, "GET", "cluster/routes", &Value::Null).expect_json(200);
+    let mut occupants = routes["groups"][0].as_array().unwrap().iter().map(|name| name.as_str().unwrap());
+    let reader = occupants.find(|name| name.starts_with("east")).unwrap();
+    // A node that has been running would have pooled connections.
+    let node = PreloadedNode::spawn_process(&cluster, reader, 0);
+    node.set_process_fault(ProcessFault::RefusedConnections);
+    cluster.wait_until_ready(reader, TIMEOUT).unwrap();
+    for name in [EAST_1, EAST_2, "east-3"].into_iter().filter(|name| *name != reader) {
+        wait_for_ready_count(&cluster, name, 6);
+        // No node passes its requests on until all links of the restarted one are reported.
+        let deadline = std::time::Instant::now() + Duration::from_secs(3);
+        while std::time::Instant::now() < deadline {
+            cluster.call_api(name, "GET", "events", &Value::Null).expect_status(200);
+        }
+        // The reader's own log has this event, so it could fill the page without a majority.
+        let page = cluster.call_api(name, "GET", "events", &Value::Null).expect_json(200);
+        cluster.create_remote().wait_until_converged(WEST_1);
+        let path = format!("events?cursor={}", page["next_cursor"].as_str().unwrap());
+        assert_eq!(cluster.call_api(name, "GET", &path, &Value::Null).expect_json(200)["is_end"], true);
+    }
+}
+
 #[test]
 fn landing_continues_after_a_pause_of_its_replica() {
     // Each landing takes several round trips, so the pause begins during it.

@@ -240,3 +240,36 @@ fn ticket_redemption_does_not_wait_for_a_stalled_disk() {
     wait_until("the ticket is redeemed", || cluster.read_log(EAST_1).contains("the peers have granted"));
     assert!(start_time.elapsed() < GRANT_TIMEOUTS, "elapsed={:?}", start_time.elapsed());
 }
+
+/// B923
+#[test]
+fn stalled_node_passes_its_requests_to_other_replicas() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let remote = cluster.create_remote();
+    let oid = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "first"));
+    let _node = stall_disk(&cluster, WEST_2, EAST_1);
+    remote.create_commit(WEST_2, &build_file_commit(MAIN, Some(&oid), "second"));
+    for route in [&format!("/history/{MAIN}"), "/unclonable-refs?audit=true"] {
+        cluster
+            .call_api(WEST_2, "GET", &format!("repos/{}{route}", remote.name), &Value::Null)
+            .expect_status(200);
+    }
+    cluster.call_api(WEST_2, "POST", "cluster/nodes/far-1/activate", &json!({})).expect_status(200);
+}
+
+/// B923. All disks stall, so no other replica can serve the request.
+#[test]
+fn request_that_waits_for_the_local_disk_is_refused() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let remote = cluster.create_remote();
+    remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "first"));
+    let nodes =
+        [EAST_1, EAST_2, WEST_1, WEST_2, FAR_1].map(|name| PreloadedNode::replace_process(&cluster, name));
+    remote.wait_until_converged(EAST_1);
+    let path = format!("repos/{}/unclonable-refs?audit=true", remote.name);
+    let request_audit = || cluster.call_api(EAST_1, "GET", &path, &Value::Null);
+    wait_until("the audit succeeds", || request_audit().status == 200);
+    nodes.iter().for_each(|node| node.set_disk_state(DiskState::BlockedSyncs));
+    let response = request_audit().expect_status(503);
+    assert_contains(&response.text, "has a stalled disk");
+}

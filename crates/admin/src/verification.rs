@@ -5,14 +5,14 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use refquorum_types::RepositoryName;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
-use ureq::http::Method;
 
 use crate::bulk::{Outcome, Parallelism, Selection};
 use crate::client::{Client, REQUEST_TIMEOUT};
 use crate::output::Output;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// For the first request that verifies all objects of a repository.
+const FIRST_AUDIT_TIMEOUT: Duration = Duration::from_mins(10);
 
 #[derive(clap::Args)]
 pub struct VerifyArguments {
@@ -95,11 +95,8 @@ impl UnclonableRef {
 
 fn request_audit(client: &Client, name: &RepositoryName, audits: bool) -> Result<AuditResult> {
     let path = format!("repos/{name}/unclonable-refs?audit={audits}");
-    match audits {
-        true => client.call_api_with_timeout(Method::GET, &path, &Value::Null, None),
-        // A node audits a repository that it has not audited before.
-        false => client.get_slow_json(&path, REQUEST_TIMEOUT),
-    }
+    // Without `audits`, a node still audits a repository that it has not audited before.
+    client.get_slow_json(&path, if audits { FIRST_AUDIT_TIMEOUT } else { REQUEST_TIMEOUT })
 }
 
 /// Omits the values that only the ref history has.

@@ -22,6 +22,9 @@ pub enum ConnectionUse {
     /// A read of an event log for one consumer. One event can wake all long polls at once.
     EventRead,
     LongPoll,
+    /// A request to the site's reader of the cluster's feed. Without a connection, the called node serves it itself, so it
+    /// leaves half of the long polls' share to those that would be refused.
+    ClusterPage,
 }
 
 /// Counts one connection until it is dropped.
@@ -42,6 +45,7 @@ impl NodeContext {
             ConnectionUse::Landing => total_count - reserved_count,
             ConnectionUse::EventRead => total_count - reserved_count - reserved_count / 2,
             ConnectionUse::LongPoll => total_count - 2 * reserved_count,
+            ConnectionUse::ClusterPage => total_count - 3 * reserved_count,
         };
         let reference = self.peer_connections.0.clone();
         match Arc::strong_count(&reference) as u64 - 1 <= max_count {
@@ -59,5 +63,30 @@ impl NodeContext {
         connection_use: ConnectionUse,
     ) -> Result<Option<ConnectionPermit>> {
         (node != self.node_id).then(|| self.reserve_peer_connection(connection_use)).transpose()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_node::TestNode;
+
+    /// B981
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn requests_for_the_cluster_feed_leave_connections_to_proxied_long_polls() {
+        let node = TestNode::start_node().await;
+        let reserve_all = |connection_use| {
+            Vec::from_iter(std::iter::from_fn(|| {
+                node.cluster.context.reserve_peer_connection(connection_use).ok()
+            }))
+        };
+        let page_permits = reserve_all(ConnectionUse::ClusterPage);
+        let poll_permits = reserve_all(ConnectionUse::LongPoll);
+        assert!(!page_permits.is_empty());
+        let (page_count, poll_count) = (page_permits.len(), poll_permits.len());
+        assert!(
+            poll_count + RESERVE_DIVISOR as usize > page_count,
+            "page_count={page_count}, poll_count={poll_count}"
+        );
     }
 }

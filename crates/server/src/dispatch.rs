@@ -196,7 +196,11 @@ async fn serve_route(
     }
     match serve_call(&call, route, name).await {
         Err(error) if route == Route::Admin(AdminRoute::RevokeToken) && error.is_outcome_unknown() => {
-            Box::pin(tokens::keep_revocation(&call)).await;
+            tokio::select! {
+                biased;
+                () = Box::pin(tokens::keep_revocation(&call)) => {}
+                _ = Box::pin(server.cluster.context.wait_for_stall_timeout(true)) => {}
+            }
             Err(error)
         }
         // A write that may have had an effect keeps its outcome.
@@ -257,23 +261,15 @@ async fn serve_limited_call(
 }
 
 async fn run_attempts(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryName>) -> Result<Response> {
-    let is_read = route.is_read();
     let (mut attempt_index, mut is_first_attempt) = (0, true);
     while attempt_index < MAX_ATTEMPT_COUNT {
-        let result = match (route, &name) {
-            (Route::Repository(_, route), Some(name)) => {
-                serve_repository_route(call, name, route, is_read, std::mem::take(&mut is_first_attempt))
-                    .await
+        let result = tokio::select! {
+            biased;
+            result = run_attempt(call, route, name.as_ref(), std::mem::take(&mut is_first_attempt)) => result,
+            // A long poll has its own timeouts, and can outlast a stall.
+            error = call.server.cluster.context.wait_for_stall_timeout(route.is_write()), if !is_long_poll(call, route) => {
+                Err(error.into())
             }
-            (Route::Admin(route), _) => {
-                let (result, is_repetition) =
-                    detect_repetition(Box::pin(serve_admin_route(call, route))).await;
-                if is_repetition && result.is_ok() {
-                    annotate_request(call.head, |entry| entry.no_effect = Some(NoEffect::Repetition));
-                }
-                result
-            }
-            _ => unreachable!("the other routes have returned"),
         };
         match result {
             // A long wait can span any number of changes of the default branch.
@@ -303,6 +299,28 @@ async fn run_attempts(call: &Call<'_>, route: Route<'_>, name: Option<Repository
         attempt_index += 1;
     }
     Err(ClusterError::Moved.into())
+}
+
+async fn run_attempt(
+    call: &Call<'_>,
+    route: Route<'_>,
+    name: Option<&RepositoryName>,
+    is_first_attempt: bool,
+) -> Result<Response> {
+    let is_read = route.is_read();
+    match (route, name) {
+        (Route::Repository(_, route), Some(name)) => {
+            serve_repository_route(call, name, route, is_read, is_first_attempt).await
+        }
+        (Route::Admin(route), _) => {
+            let (result, is_repetition) = detect_repetition(Box::pin(serve_admin_route(call, route))).await;
+            if is_repetition && result.is_ok() {
+                annotate_request(call.head, |entry| entry.no_effect = Some(NoEffect::Repetition));
+            }
+            result
+        }
+        _ => unreachable!("the other routes have returned"),
+    }
 }
 
 /// Refuses a request before any work is spent on it. Writes have their own limits in the cluster.

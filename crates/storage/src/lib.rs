@@ -22,6 +22,7 @@ mod pacing;
 mod packs;
 mod priority;
 mod queries;
+mod read_progress;
 mod record;
 mod scheduler;
 mod scrub;

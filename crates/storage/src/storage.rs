@@ -220,7 +220,7 @@ impl Storage {
         self.engine.log.get_durable_position()
     }
 
-    /// Repeated calls return the same number for as long as one read of a data file does not end.
+    /// Repeated calls return the same number for as long as one read of a data file or of the index does not end.
     pub fn find_blocked_read(&self) -> Option<u64> {
         self.engine.data_files.read_progress.find_blocked_generation()
     }

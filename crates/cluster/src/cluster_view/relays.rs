@@ -139,9 +139,16 @@ impl NodeContext {
             && self.list_groups_without_majority().is_empty()
     }
 
-    /// Fails with [`Error::Elsewhere`] if only a relay can serve a client's request to `group`.
+    /// Fails with [`Error::Elsewhere`] if only a relay can serve a client's request to `group`, or if this node has a stalled
+    /// disk and another replica can serve it.
     pub(crate) fn check_connectivity(&self, group: GroupId, hop_count: u8) -> Result<()> {
-        let relays = if hop_count == 0 { self.list_relays(group) } else { Vec::new() };
+        let relays = match hop_count {
+            0 if self.has_reported_stall() && self.reaches_majority(group) => {
+                self.list_unimpaired_replicas(group)
+            }
+            0 => self.list_relays(group),
+            _ => Vec::new(),
+        };
         if relays.is_empty() { Ok(()) } else { Err(Error::Elsewhere(relays)) }
     }
 
@@ -202,6 +209,13 @@ impl NodeContext {
             candidates.filter_map(|(node, _)| Some((self.transport.get_round_trip(*node)?, *node))).collect();
         relays.sort_unstable();
         relays.into_iter().map(|(_, node)| node).collect()
+    }
+
+    /// Returns the other voters of `group` that report neither a stalled disk nor the lack of a majority, best first.
+    fn list_unimpaired_replicas(&self, group: GroupId) -> Vec<NodeId> {
+        let (reports, mut nodes) = (self.peer_connectivity.0.load(), self.list_proxy_targets(group));
+        nodes.retain(|node| !reports.contains_key(node) || self.reports_majority(*node, group));
+        nodes
     }
 
     /// Returns true before the node has a map.

@@ -152,6 +152,11 @@ impl Positions {
             && (pruned_stamp > recovered_stamp || pruned_epoch.0 > recovered_version)
     }
 
+    /// Returns whether the consumer has read no majority up to `expired_stamp`, up to which a node has observed the expiry.
+    pub fn is_expired(&self, expired_stamp: Stamp) -> bool {
+        expired_stamp > self.bounds.majority_stamp.max(self.bounds.recovered_stamp)
+    }
+
     /// Moves the position of each source index of `ends` to its stamp.
     ///
     /// The other positions follow at `max_lag` behind that of the majorities, because an absent node would otherwise expire

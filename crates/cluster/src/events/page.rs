@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use refquorum_types::SEAT_COUNT;
+use refquorum_types::{QUORUM_SIZE, SEAT_COUNT};
 
 use super::Events;
 use super::cursor::{EventCursor, Positions};
@@ -13,7 +13,7 @@ use super::feed::{Feed, FeedHandle};
 use super::settlement::Settlement;
 use super::source::{LogSlice, ReadEventLog};
 use crate::event_log::clock::Stamp;
-use crate::event_log::event::Event;
+use crate::event_log::event::{Event, Scope};
 use crate::{Error, Result};
 
 const MAX_PAGE_LENGTH: usize = 1000;
@@ -47,12 +47,26 @@ pub(super) struct Page {
 impl Page {
     /// Returns whether the cursor has passed the ends of `refresh`, and the events of all votes that a majority of every
     /// group had before it. The three voters of an acknowledged change include one of that majority.
+    ///
+    /// A node of release 0.7.0 settles no votes for the cluster's feed. A group whose majority needs such a node requires all
+    /// five logs, which include that of the change's coordinator.
     pub fn has_reached(&self, refresh: &Refresh) -> bool {
         let Refresh { handle, log_ends, is_settled, .. } = refresh;
+        let topology = &handle.feed.topology;
+        let get_settled_stamp = |index: usize| log_ends[index].and(self.settled_stamps[index]);
+        let has_settled = |index: usize| is_settled[index] && get_settled_stamp(index).is_some();
+        let reports_settlement =
+            |index: usize| topology.scope != Scope::Cluster || get_settled_stamp(index) > Some(Stamp(0));
+        let is_complete = |indexes: &[usize]| {
+            let count_sources =
+                |test: &dyn Fn(usize) -> bool| indexes.iter().filter(|index| test(**index)).count();
+            count_sources(&|index| has_settled(index) && reports_settlement(index)) >= QUORUM_SIZE
+                || (count_sources(&has_settled) >= QUORUM_SIZE
+                    && count_sources(&|index| get_settled_stamp(index).is_some()) == SEAT_COUNT)
+        };
         self.ends.iter().zip(log_ends).all(|(end, log_end)| end.is_none() || end >= log_end)
-            && handle.feed.topology.compute_majority_value(|index| {
-                is_settled[index] && log_ends[index].and(self.settled_stamps[index]).is_some()
-            })
+            && !topology.groups.is_empty()
+            && topology.groups.values().all(|indexes| is_complete(indexes))
     }
 }
 
@@ -60,6 +74,23 @@ enum SliceResult {
     Read { slice: LogSlice, is_cached: bool },
     Pruned,
     Unavailable,
+}
+
+/// Returns whether a cursor has expired in the group whose sources have `indexes` in `results`.
+///
+/// Nodes of release 0.7.0 prune alone, and the others only with a majority that reports its ages. So neither the pruned nor
+/// the readable logs may be a majority. A readable log then counts as pruned if its node `has_observed_expiry`.
+fn is_group_expired(
+    indexes: &[usize],
+    results: &[SliceResult],
+    has_observed_expiry: impl Fn(usize) -> bool,
+) -> bool {
+    let pruned_count = indexes.iter().filter(|index| matches!(results[**index], SliceResult::Pruned)).count();
+    let read_indexes = indexes.iter().filter(|index| matches!(results[**index], SliceResult::Read { .. }));
+    pruned_count >= QUORUM_SIZE
+        || (read_indexes.clone().count() < QUORUM_SIZE
+            && pruned_count + read_indexes.filter(|index| has_observed_expiry(**index)).count()
+                >= QUORUM_SIZE)
 }
 
 impl Events {
@@ -111,10 +142,11 @@ impl Events {
         let results =
             join_all((0..feed.caches.len()).map(|index| self.read_slice(feed, &positions, index))).await;
         let results = results.into_iter().collect::<Result<Vec<_>>>()?;
-        if topology
-            .iterate_majority_values(|index| matches!(results[index], SliceResult::Pruned))
-            .any(|is_pruned| is_pruned)
-        {
+        let has_observed_expiry = |index: usize| {
+            positions
+                .is_expired(self.context.event_log.expired_stamps.get_stamp(topology.sources[index].node))
+        };
+        if topology.groups.values().any(|indexes| is_group_expired(indexes, &results, has_observed_expiry)) {
             let retention = self.context.config.event_retention;
             return Err(Error::CursorExpired(format!(
                 "its events are older than event_retention={retention:?}"
@@ -171,5 +203,74 @@ impl Events {
             ends,
             settled_stamps,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use refquorum_types::Epoch;
+
+    use super::*;
+    use crate::test_node::TestNode;
+
+    /// B772. Each character is a source: `s`ettled, of the `p`revious release, or `u`navailable.
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn needs_all_logs_for_the_end_without_a_settled_majority() {
+        let node = TestNode::start_node().await;
+        let handle = node.cluster.events.open_feed(&Scope::Cluster).unwrap();
+        for (states, expected) in
+            [("sssuu", true), ("ssspu", true), ("ssppp", true), ("ssppu", false), ("pppuu", false)]
+        {
+            let ends = Vec::from_iter(states.bytes().map(|state| (state != b'u').then_some(Stamp(2))));
+            let get_settled_stamp = |state| (state != b'u').then_some(Stamp(u64::from(state == b's')));
+            let refresh = Refresh {
+                handle: handle.clone(),
+                log_ends: ends.clone(),
+                is_settled: ends.iter().map(Option::is_some).collect(),
+                settlement_number: None,
+            };
+            let settled_stamps = states.bytes().map(get_settled_stamp).collect();
+            let page = Page { events: Vec::new(), has_more: false, has_majority: true, ends, settled_stamps };
+            assert_eq!(page.has_reached(&refresh), expected, "states={states}");
+        }
+    }
+
+    /// B860. Each character is a source: `p`runed, `u`navailable, `r`eadable, or readable with an `e`xpired position.
+    #[test]
+    fn expires_an_unreadable_cursor_after_three_observations() {
+        let build_result = |state| match state {
+            b'p' => SliceResult::Pruned,
+            b'u' => SliceResult::Unavailable,
+            _ => SliceResult::Read {
+                slice: LogSlice {
+                    events: Vec::new(),
+                    end: Stamp(0),
+                    has_more: false,
+                    pruned_stamp: Stamp(0),
+                    pruned_epoch: Epoch(0),
+                    settlement: Settlement::default(),
+                },
+                is_cached: false,
+            },
+        };
+        let cases = [
+            ("ppprr", true),
+            ("ppeeu", true),
+            ("pperu", true),
+            ("peeuu", true),
+            ("pprru", false),
+            ("peruu", false),
+            ("ppeee", false),
+            ("eeuuu", false),
+        ];
+        for (states, expected) in cases {
+            let results = Vec::from_iter(states.bytes().map(build_result));
+            let has_observed_expiry = |index: usize| states.as_bytes()[index] == b'e';
+            assert_eq!(
+                is_group_expired(&[0, 1, 2, 3, 4], &results, has_observed_expiry),
+                expected,
+                "states={states}"
+            );
+        }
     }
 }

@@ -75,7 +75,11 @@ impl Rpc for ReadClusterPage {
     type Response = Result<EventPage, PageError>;
 
     async fn execute(self, events: &Arc<Events>, caller: NodeId) -> RpcResult<Self::Response> {
-        let _permit = events.context.reserve_connection_with(caller, ConnectionUse::LongPoll)?;
+        let _permit = events.context.reserve_connection_with(caller, ConnectionUse::ClusterPage)?;
+        // A busy minority would fill every page, so the caller would never get a refusal or the other events.
+        if has_lost_majority(&events.open_feed(&Scope::Cluster)?.feed) {
+            return Err(events.build_no_majority_error().into());
+        }
         let mut is_stopping = events.is_stopping.subscribe();
         let result = tokio::select! {
             biased;
@@ -172,14 +176,19 @@ impl Events {
         let call_reader = async {
             let node = self.select_cluster_reader()?;
             // Beyond the limit of either node, this one follows the logs itself, with a few connections for all requests.
-            let _permit = self.context.reserve_peer_connection(ConnectionUse::LongPoll).ok()?;
+            let _permit = self.context.reserve_peer_connection(ConnectionUse::ClusterPage).ok()?;
             call_nodes(self, vec![node], request.clone()).next().await
         };
         match call_reader.await {
             Some((_, Ok(page))) => Ok(page),
             Some((_, Err(PageError::CursorExpired(message)))) => Err(Error::CursorExpired(message)),
-            Some((_, Err(PageError::NoQuorum(message)))) => Err(Error::NoQuorum(message)),
-            None => {
+            Some((_, Err(PageError::NoQuorum(message))))
+                if !self.context.may_retry_refusal(&[self.context.node_id]) =>
+            {
+                Err(Error::NoQuorum(message))
+            }
+            // The reader may be unable to reach the logs that this node can.
+            Some((_, Err(PageError::NoQuorum(_)))) | None => {
                 let timeout = timeout.saturating_sub(started_at.elapsed());
                 self.read_page(&Scope::Cluster, request.cursor, timeout, request.owners.as_deref(), None)
                     .await
@@ -192,7 +201,8 @@ impl Events {
         self.is_stopping.send_replace(true);
     }
 
-    /// Returns the first responsive occupant of the system group in this site, unless that is this node.
+    /// Returns the first responsive occupant of the system group in this site, unless that is this node or runs release 0.7.0,
+    /// whose empty page does not prove the end of the feed.
     fn select_cluster_reader(&self) -> Option<NodeId> {
         let (context, map) = (&self.context, self.context.membership.get_map()?);
         let is_candidate = |node: &NodeId| {
@@ -201,6 +211,7 @@ impl Events {
         };
         let node =
             map.get_group(RepositoryId::SYSTEM.group)?.seats.iter().map(|seat| seat.node).find(is_candidate);
+        let node = node.filter(|node| !context.lacks_peer_support(*node, ClusterVersion::V8));
         // In a partial partition, the other node may reach fewer logs than this one.
         node.filter(|node| *node != context.node_id && context.peer_connectivity.is_uniform())
     }

@@ -204,14 +204,18 @@ async fn complete_push(
     section: &CommandSection,
     mut upload: Upload,
 ) -> Bytes {
-    let (started_at, request) = (Instant::now(), &section.request);
+    let (started_at, request, context) = (Instant::now(), &section.request, &call.server.cluster.context);
     let mut attempt_count = 0;
     let error = loop {
         attempt_count += 1;
         let is_spooled = upload.is_spooled();
         let result = match open_current_repository(call, name, section, upload.is_single_use()).await {
             Ok(repository) if is_landing(call, request) => {
-                let result = Box::pin(land_push(call, &repository, request, &mut upload)).await;
+                let result = tokio::select! {
+                    biased;
+                    result = Box::pin(land_push(call, &repository, request, &mut upload)) => result,
+                    error = context.wait_for_stall_timeout(true) => Err(error.into()),
+                };
                 match confirm_answer(&repository, result).await {
                     Ok(report) => {
                         call.failover.record_success();
@@ -223,7 +227,11 @@ async fn complete_push(
                 }
             }
             Ok(repository) => {
-                let mut result = apply_commands(call, &repository, request, &mut upload).await;
+                let mut result = tokio::select! {
+                    biased;
+                    result = apply_commands(call, &repository, request, &mut upload) => result,
+                    error = context.wait_for_stall_timeout(true) => Err(error.into()),
+                };
                 if upload.is_spooled() == is_spooled {
                     result = redirect_after_damage(&repository, result);
                 }

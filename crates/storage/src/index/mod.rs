@@ -48,6 +48,7 @@ use crate::directory::sync_directory;
 use crate::error::{create_corruption_error, may_be_device_error, read_or_prove_damage};
 use crate::health::Health;
 use crate::pacing::{Pacer, Urgency, WriteLoad};
+use crate::read_progress::ReadProgress;
 use crate::record::decode_value;
 use crate::scheduler::sleep_thread;
 
@@ -74,6 +75,8 @@ pub struct Index {
     pub writeback: TableWriteback,
     pacing: CompactionPacing,
     is_compaction_postponed: AtomicBool,
+    /// Shared with the data files.
+    pub read_progress: Arc<ReadProgress>,
 }
 
 impl Index {
@@ -131,6 +134,7 @@ impl Index {
             writeback: TableWriteback::default(),
             pacing,
             is_compaction_postponed: AtomicBool::new(false),
+            read_progress: Arc::default(),
         })
     }
 
@@ -205,8 +209,9 @@ impl Index {
                 None,
             )
         };
-        let guards = is_in_range.then(|| open_range(start.clone()));
-        guards.into_iter().flatten().map(move |guard| match guard.into_inner() {
+        let mut range = is_in_range.then(|| open_range(start.clone()));
+        let guards = std::iter::from_fn(move || self.read_progress.track_read(|| range.as_mut()?.next()));
+        guards.map(move |guard| match guard.into_inner() {
             Ok(item) => {
                 start = Bound::Excluded(item.0.clone());
                 Ok(item)
@@ -342,8 +347,10 @@ impl Index {
 
     /// Reports the index as damaged if `read` fails repeatedly. It must not write.
     fn run_read<T>(&self, mut read: impl FnMut() -> lsm_tree::Result<T>) -> io::Result<T> {
-        read_or_prove_damage("the index", may_be_device_error, || read().map_err(convert_read_error))
-            .map_err(|error| self.health.inspect_index_error(error))
+        read_or_prove_damage("the index", may_be_device_error, || {
+            self.read_progress.track_read(&mut read).map_err(convert_read_error)
+        })
+        .map_err(|error| self.health.inspect_index_error(error))
     }
 }
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
+use rustix::io::Errno;
 
 use super::frame::{AlignedBuffer, BLOCK_BYTES};
 use crate::StorageOptions;
@@ -23,6 +24,7 @@ const FILL_CHUNK_BYTES: u64 = 256 << 10;
 /// The pause before each chunk of zeros lasts up to `MAX_FILL_PAUSE_STEP_COUNT` of these steps.
 const FILL_PAUSE_STEP: Duration = Duration::from_millis(2);
 const MAX_FILL_PAUSE_STEP_COUNT: usize = 16;
+const OPEN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const PARTIAL_SEGMENT_NAME: &str = "partial";
 
 /// A file named `<number>-<size>`. The size in the name exposes a truncated file.
@@ -46,7 +48,7 @@ impl Segment {
 fn open_direct(path: &Path) -> io::Result<File> {
     let file = File::options().write(true).create(true).truncate(false).open(path)?;
     match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
-        Ok(()) | Err(rustix::io::Errno::INVAL) => Ok(file),
+        Ok(()) | Err(Errno::INVAL) => Ok(file),
         Err(error) => Err(error.into()),
     }
 }
@@ -274,6 +276,24 @@ impl Ring {
         !state.is_closed
     }
 
+    /// Repeats `open_file` while no descriptor is available and the ring is in use. If the writer needs the segment meanwhile,
+    /// the log stalls.
+    fn open_with_retry(&self, open_file: impl Fn() -> io::Result<File>) -> io::Result<File> {
+        loop {
+            let result = open_file();
+            let errno = result.as_ref().err().and_then(Errno::from_io_error);
+            let mut state = self.state.lock();
+            // The size is 0 during the recovery, which nobody could interrupt.
+            if !matches!(errno, Some(Errno::MFILE | Errno::NFILE))
+                || state.is_closed
+                || state.current_size == 0
+            {
+                return result;
+            }
+            self.changed.wait_for(&mut state, OPEN_RETRY_DELAY);
+        }
+    }
+
     /// Returns `None` if `should_continue`, which gets the offset of each chunk, returns false.
     fn create_segment(
         &self,
@@ -281,7 +301,7 @@ impl Ring {
         should_continue: impl Fn(u64) -> bool,
     ) -> io::Result<Option<Segment>> {
         let partial_path = self.directory.join(PARTIAL_SEGMENT_NAME);
-        let file = open_direct(&partial_path)?;
+        let file = self.open_with_retry(|| open_direct(&partial_path))?;
         file.set_len(0)?;
         if !write_zeros(&file, size, should_continue)? {
             return fs::remove_file(partial_path).map(|()| None);
@@ -289,7 +309,7 @@ impl Ring {
         let path =
             self.directory.join(format!("{}-{size}", self.next_number.fetch_add(1, Ordering::Relaxed)));
         fs::rename(partial_path, &path)?;
-        sync_directory(&self.directory)?;
+        self.open_with_retry(|| File::open(&self.directory))?.sync_all()?;
         self.total_bytes.fetch_add(size, Ordering::Relaxed);
         Ok(Some(Segment { file, path, size, end_position: 0, oldest_position: u64::MAX }))
     }

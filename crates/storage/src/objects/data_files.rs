@@ -15,7 +15,6 @@ use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 use refquorum_git::TemporaryFile;
 
-use super::read_progress::ReadProgress;
 use super::shared_file::SharedFile;
 use crate::StorageOptions;
 use crate::background::{Signal, WRITEBACK_BYTES, WritebackCursor};
@@ -23,6 +22,7 @@ use crate::directory::{ignore_device_error, remove_unused_file, sync_directory};
 use crate::error::repeat_failed_read;
 use crate::index::Index;
 use crate::index::keys::{FileUsage, Key, Table, decode_number};
+use crate::read_progress::ReadProgress;
 use crate::record::decode_value;
 use crate::scheduler::BlockingLock;
 
@@ -62,7 +62,7 @@ pub struct DataFiles {
     pub hidden_files: RwLock<HashMap<u64, HiddenState>>,
     /// A record that allocates from it is appended under this lock.
     pub shared_file: Mutex<SharedFile>,
-    pub read_progress: ReadProgress,
+    pub read_progress: Arc<ReadProgress>,
     pub compaction_signal: Signal,
     pub compaction_lock: BlockingLock,
     /// Shared by packing and the collections that delete several batches. Background compaction waits for them,
@@ -83,7 +83,7 @@ impl DataFiles {
             directory: directory.into(),
             next_file: AtomicU64::new(0),
             unchecked_file_bound: AtomicU64::new(0),
-            read_progress: ReadProgress::default(),
+            read_progress: index.read_progress.clone(),
             descriptors: Cache::new(MAX_OPEN_FILE_COUNT),
             retained_files: Mutex::default(),
             released_files: Mutex::default(),

@@ -18,7 +18,6 @@ mod insert;
 mod overlay;
 mod packed;
 mod pin;
-mod read_progress;
 mod reencoding;
 mod registry;
 mod removal;

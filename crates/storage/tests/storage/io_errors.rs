@@ -6,6 +6,8 @@ use std::io::Write;
 use std::ops::Range;
 use std::path::Path;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
 
 use nix::errno::Errno;
 use refquorum_git::EntrySource;
@@ -435,5 +437,79 @@ fn opens_a_storage_with_an_unreadable_unused_file_and_erases_it_later() {
             assert_eq!(read_blob(&storage.open_objects(&REPOSITORY), &hash_blob(content)).unwrap(), content);
         }
         fixture.assert_healthy();
+    }
+}
+
+/// Asserts that `action` reads a file in `subdirectory`, and that the storage would report each such read if it blocked.
+fn assert_reads_are_tracked(
+    fixture: &Fixture,
+    storage: &Arc<Storage>,
+    subdirectory: &str,
+    action: impl FnOnce(),
+) {
+    let (directory, storage) = (fixture.get_path(subdirectory).canonicalize().unwrap(), storage.clone());
+    let counts = Rc::new(Cell::new((0, 0)));
+    let counter = counts.clone();
+    let sample_progress = move |path: &Path| {
+        if path.starts_with(&directory) {
+            // The first sample can start the next generation.
+            let is_tracked = storage.find_blocked_read().or_else(|| storage.find_blocked_read()).is_some();
+            counter.update(|(read_count, tracked_count)| {
+                (read_count + 1, tracked_count + usize::from(is_tracked))
+            });
+        }
+        Ok(())
+    };
+    run_with_read_hook(sample_progress, action);
+    let (read_count, tracked_count) = counts.get();
+    assert!(read_count > 0, "the action has read no file in {subdirectory:?}");
+    assert_eq!(tracked_count, read_count, "a read is not tracked");
+}
+
+/// B980
+#[test]
+fn tracks_the_lookups_and_scans_of_the_index() {
+    let mut fixture = Fixture::new();
+    fixture.options.index_cache_bytes = 0;
+    store_repository(&fixture.open_storage(), 1);
+    let storage = fixture.open_storage();
+    assert_reads_are_tracked(&fixture, &storage, "index", || {
+        assert!(storage.get_state(&REPOSITORY, b"key").unwrap().is_some());
+    });
+    assert_reads_are_tracked(&fixture, &storage, "index", || {
+        assert_eq!(storage.scan_state(&REPOSITORY, b"k", None, 2).unwrap().len(), 1);
+    });
+}
+
+/// The expected failure of B983.
+#[test]
+#[should_panic(expected = "a read is not tracked")]
+fn tracks_the_reads_of_a_spool_file() {
+    let fixture = Fixture::new();
+    let storage = fixture.open_storage();
+    let mut file = storage.create_spool_file().unwrap();
+    file.write_all(b"content").unwrap();
+    assert_reads_are_tracked(&fixture, &storage, "", || drop(file.get_content().read_all().unwrap()));
+}
+
+/// B982
+#[test]
+fn continues_the_log_after_a_lack_of_descriptors() {
+    for errno in [Errno::EMFILE, Errno::ENFILE] {
+        let fixture = Fixture::new();
+        let storage = fixture.open_storage();
+        let position =
+            run_with_lookup_errors(&fixture.get_path("log").canonicalize().unwrap(), errno, || {
+                // The records exceed the segments that exist.
+                let positions = (0..64)
+                    .map(|seed| put_state(&storage, &REPOSITORY, b"key", &generate_bytes(seed, 16 << 10)));
+                let position = positions.max().unwrap();
+                storage.notify_when_durable(position, Box::new(|| {}));
+                std::thread::sleep(Duration::from_millis(500));
+                assert!(storage.get_durable_position() < position, "the log has needed no new segment");
+                position
+            });
+        fixture.assert_healthy();
+        storage.block_until_indexed(position).unwrap();
     }
 }

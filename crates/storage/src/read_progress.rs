@@ -1,4 +1,4 @@
-//! Reveals a read of a data file that does not return, at the cost of two uncontended atomic operations per read.
+//! Reveals a read of a data file or of the index that does not return, at the cost of two uncontended atomic operations per read.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
