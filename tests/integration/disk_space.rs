@@ -377,6 +377,27 @@ fn full_replica_votes_for_an_update_that_no_other_majority_can_store() {
 }
 
 #[test]
+fn refuses_an_update_whose_third_copy_is_on_a_replica_without_space_for_a_vote() {
+    let cluster = start_on_small_disks();
+    let (remote, local) = create_repository(&cluster);
+    let old_oid = local.resolve_revision("main");
+    remote.wait_until_converged(EAST_1);
+    [EAST_2, WEST_2].iter().for_each(|node_name| set_free_space(&cluster, node_name, 30 * MIB));
+    let large_oid = push_branch(&remote, "large", 12 * MIB);
+    wait_until_merged(&remote);
+    set_free_space(&cluster, FAR_1, 3 * MIB / 2);
+    let rewind = [("refs/heads/large", Some(&*large_oid), Some(&*old_oid))];
+    for updates in [rewind, [("refs/heads/copy", None, Some(&*large_oid))]] {
+        remote.update_refs(EAST_1, &updates).expect_status(503);
+        wait_for_ref(&remote, WEST_1, "large", &large_oid);
+    }
+    let creation = [("refs/heads/new", None, Some(&*old_oid))];
+    wait_until("another ref is updated", || remote.update_refs(EAST_1, &creation).status == 200);
+    fs::remove_file(get_filler_path(&cluster, FAR_1)).unwrap();
+    wait_until("the rewind is applied", || remote.update_refs(EAST_1, &rewind).status == 200);
+}
+
+#[test]
 fn recovery_keeps_a_ref_whose_creation_a_full_source_has_missed() {
     let cluster = start_on_small_disks();
     let remote = cluster.create_remote();

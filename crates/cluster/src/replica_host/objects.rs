@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt, TryFutureExt};
+use futures_util::{FutureExt, StreamExt};
 use refquorum_replication::{FetchKind, FetchRequest, Replica};
 use refquorum_storage::Pin;
 use refquorum_types::{NodeId, ObjectId, QUORUM_SIZE, RepositoryId};
@@ -70,7 +70,7 @@ impl ReplicaHost {
     /// Copies the objects that no attachment carries to a majority before their transaction starts, so that the
     /// transaction is undecided, and blocks readers, for a round trip only. `own_copy` returns whether this replica
     /// has the objects. `spare_nodes` are asked only after [`SPARE_PULL_DELAY`]. A peer pulls `pushed_pack` unless
-    /// its stream succeeds.
+    /// its stream succeeds. A copy counts only if its replica can also store the vote.
     pub(crate) async fn replicate_objects(
         self: &Arc<Self>,
         handle: &ReplicaHandle,
@@ -107,14 +107,15 @@ impl ReplicaHost {
                 result => result,
             }
         };
-        let mut pulls: FuturesUnordered<_> =
-            peers.map(|peer| pull_objects(peer).unwrap_or_else(|_| false).left_future()).collect();
+        let can_vote =
+            async |peer| pull_objects(peer).await.unwrap_or(false) && self.has_space_for_deciding_vote(peer);
+        let mut pulls: FuturesUnordered<_> = peers.map(|peer| can_vote(peer).left_future()).collect();
         pulls.push(wait_if_spare(self.context.node_id).then(|()| own_copy).right_future());
         let (started_at, mut copy_count) = (Instant::now(), 0);
         while copy_count < QUORUM_SIZE {
             let Some(has_copy) = pulls.next().await else {
                 return Err(self.context.build_no_quorum_error(format!(
-                    "{copy_count} of the required {QUORUM_SIZE} replicas stored the objects"
+                    "{copy_count} of the required {QUORUM_SIZE} replicas stored the objects and have disk space for a vote"
                 )));
             };
             copy_count += usize::from(has_copy);

@@ -124,6 +124,12 @@ impl ReplicaHost {
         nodes
     }
 
+    /// Returns whether an update may depend on the vote of `node`. The limit is above that of an urgent vote, because
+    /// the node can use more space before the Accept arrives.
+    pub(super) fn has_space_for_deciding_vote(&self, node: NodeId) -> bool {
+        self.find_disk_space(node).is_none_or(|space| space.has_room(0, SpaceUse::Maintenance))
+    }
+
     /// Fails unless this node and enough peers for a majority of `group` have the space for a new `change`.
     pub(crate) fn check_update_space(&self, group: GroupId, change: RegisterChange) -> io::Result<()> {
         change.check_local_space(&self.context, SpaceUse::RefUpdate)?;
