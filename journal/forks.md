@@ -23,7 +23,7 @@ Only the chosen ones were built.
 | Atomicity | The entry is invalid until one transaction writes the root and the branch. | `transfer_state`: an interrupted fork stays visible and incomplete. The branch first and the root second: an interruption leaves a ref that nothing collects, and an event without a name. |
 | A source below the minimum pack size | The first fork packs it. | Only existing segments: the 16 MB template has none, so each fork would copy all of it. |
 | Finding forks | A register in each fork, and a scan of the group per erasure | A list in the source: all forks would contend for it, and a purge of an intermediate fork would lose its descendants. |
-| Copies between nodes | A cache from a segment's seed, tip, length and checksum to the last repository that got it | Linking from the local source again: its segments may have been merged beyond the fork's commit, or purged. |
+| Copies between nodes | A cache from a pack's seed and trailer to the last repository that got it | Linking from the local source again: its segments may have been merged beyond the fork's commit, or purged. |
 
 ## Measurements
 
@@ -55,7 +55,6 @@ Passing its requests to a near replica would save about five far round trips, an
 ## Not done
 
 - Spreading the forks of one source over further groups.
-- One repair for all links of a damaged file. Each repository writes its own copy.
 - The sizes of nodes and groups count each link.
 
 ## Review
@@ -67,4 +66,4 @@ Eight nodes, 125 forks of a 2 MiB source, created during kills and partitions. N
 | After `cluster recover`, one node had 46 copies of the segment. Its nearest source had an empty disk, and so offered no segment. | The copy of a fork asks each source until one has segments. With 32 forks of 1 MiB, a recovered node stores 2 MiB instead of 33. |
 | The size of a group counted a segment once per fork, so a repair could find no node with space. | It counts each segment key once. |
 | The search for forks needed a majority of every group. | It needs those of the erased repositories. |
-| A replica that missed the staging but received the transaction stored an unshared copy, at most 11 of 125 on one node. | Open. A link from the peer in that fetch would race with a staging that is only late. |
+| A replica that missed the staging but received the transaction stored an unshared copy, at most 11 of 125 on one node. | Fixed as [B535](bugs/b535-forks-are-copied-whole.md). |

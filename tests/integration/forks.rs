@@ -386,6 +386,68 @@ fn recovery_keeps_the_files_of_forks_shared() {
     }
 }
 
+/// Pushes a template and a further commit, which it returns.
+fn push_template(source: &Remote, local: &GitRepository) -> String {
+    local.commit_file("template", generate_random_bytes(2 * TEMPLATE_SIZE));
+    let oid = local.commit_file("README", "txet");
+    local.run_git(&["push", &source.get_url(EAST_1), "main"]);
+    source.wait_until_converged(EAST_1);
+    oid
+}
+
+/// Replaces the last commit of `remote`, and returns the new one.
+fn push_amended_commit(remote: &Remote, local: &GitRepository) -> String {
+    local.run_git(&["reset", "--hard", "HEAD~"]);
+    let oid = local.commit_file("README", &remote.name);
+    local.run_git(&["push", "--force", &remote.get_url(EAST_1), "main"]);
+    remote.wait_until_converged(EAST_1);
+    oid
+}
+
+#[track_caller]
+fn assert_template_copies(cluster: &TestCluster, node_name: &str, max_count: u64) {
+    let copy_count = measure_data_files(cluster, node_name) / (2 * TEMPLATE_SIZE as u64);
+    assert!(copy_count <= max_count, "node_name={node_name}, copy_count={copy_count}");
+}
+
+#[test]
+fn forks_share_the_files_of_a_source_after_its_forced_update() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let (source, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let old_oid = push_template(&source, &local);
+    let first_fork = create_fork(&source, "first", "HEAD");
+    first_fork.wait_until_converged(EAST_1);
+    let oid = push_amended_commit(&source, &local);
+    let forks: Vec<_> = (0..12).map(|index| create_fork(&source, &index.to_string(), "HEAD")).collect();
+    forks.iter().for_each(|fork| _ = fork.wait_until_converged(EAST_1));
+    for node in &cluster.description.nodes {
+        assert_template_copies(&cluster, &node.name, 6);
+        assert_clone(&forks[11], &node.name, &oid);
+    }
+    assert_clone(&first_fork, EAST_1, &old_oid);
+    assert_clone(&source, EAST_1, &oid);
+}
+
+#[test]
+fn rebuilt_node_shares_the_demoted_packs_of_amended_forks() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1", "--set=packing.delay=1s"]);
+    let (source, local) = (cluster.create_remote(), GitRepository::create_empty());
+    push_template(&source, &local);
+    let forks: Vec<_> = (0..12).map(|index| create_fork(&source, &index.to_string(), "HEAD")).collect();
+    let oids: Vec<_> = forks.iter().map(|fork| push_amended_commit(fork, &local)).collect();
+    thread::sleep(std::time::Duration::from_secs(8));
+    cluster.kill_nodes(&[WEST_2]);
+    fs::remove_dir_all(&cluster.get_node(WEST_2).data_directory).unwrap();
+    cluster.restart_nodes(&[WEST_2]);
+    forks.iter().for_each(|fork| _ = fork.wait_until_converged(EAST_1));
+    assert_template_copies(&cluster, WEST_2, 6);
+    cluster.kill_nodes(&[EAST_1, WEST_1]);
+    for (fork, oid) in forks.iter().zip(&oids) {
+        fork.wait_for_refs(WEST_2);
+        assert_clone(fork, WEST_2, oid);
+    }
+}
+
 #[test]
 fn concurrent_forks_inside_a_segment_keep_no_cache_of_its_commits() {
     use refquorum_git::delta::create_delta;

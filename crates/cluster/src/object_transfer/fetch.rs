@@ -289,7 +289,9 @@ impl ObjectTransfer {
             boundary,
             is_throttled: false,
         };
-        if is_push || wants.len() <= MAX_SHORT_HISTORY_LENGTH {
+        // A request without haves would also get the objects of the packs that a fork has just linked.
+        let needs_plan = haves.is_empty() && target.objects.has_packs()?;
+        if !needs_plan && (is_push || wants.len() <= MAX_SHORT_HISTORY_LENGTH) {
             let request =
                 self.request_pack(source, build_request(wants.clone(), haves.clone(), Boundary::Guessed));
             // A replica runs one fetch for its votes at a time, so it does not wait for a peer that has stopped.

@@ -56,8 +56,7 @@ pub(crate) struct ObjectTransfer {
     low_disks: disk_space::LowDisks,
     /// Has one permit for each byte that deferred attachments may still take.
     deferred_bytes: Arc<Semaphore>,
-    /// Held by the copy of the segments that a fork has from its source.
-    shared_copy_lock: tokio::sync::Mutex<()>,
+    shared_copy_locks: fork_objects::SharedCopyLocks,
 }
 
 /// The objects of one repository, and those on their way to it.
@@ -69,6 +68,8 @@ pub(crate) struct TransferTarget {
     pub deferred_attachments: DeferredAttachments,
     pub gate: InsertionGate,
     pub fork_permits: Semaphore,
+    /// Exclusive while a fork gets the objects of its local source, and shared while it installs a peer's pack.
+    staging_lock: tokio::sync::RwLock<()>,
 }
 
 impl Service for ObjectTransfer {
@@ -127,7 +128,7 @@ impl ObjectTransfer {
             copy_throttle: Throttle::new(config.copy_rate),
             send_throttle: Throttle::new(config.get_copy_send_rate()),
             deferred_bytes: Arc::new(Semaphore::new(MAX_DEFERRED_BYTES)),
-            shared_copy_lock: Default::default(),
+            shared_copy_locks: Default::default(),
             context,
         })
     }
@@ -141,6 +142,7 @@ impl ObjectTransfer {
             deferred_attachments: DeferredAttachments::new(self.deferred_bytes.clone()),
             gate: InsertionGate::default(),
             fork_permits: Semaphore::new(fork_objects::MAX_CONCURRENT_FORK_COUNT),
+            staging_lock: Default::default(),
         })
     }
 

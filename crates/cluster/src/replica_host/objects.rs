@@ -13,7 +13,6 @@ use tokio::time::Instant;
 
 use super::{Event, ReplicaHandle, ReplicaHost};
 use crate::object_transfer::disk_space::{FULL_DISK_RETRY_DELAY, is_storage_full};
-use crate::object_transfer::fetch::Purpose;
 use crate::object_transfer::pushed_pack::PushedPackId;
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::{PackStreams, Result};
@@ -133,18 +132,6 @@ impl ReplicaHost {
     /// Performs a fetch of the replica, and reports its end.
     pub(super) async fn run_fetch(self: Arc<Self>, handle: Arc<ReplicaHandle>, request: FetchRequest) {
         let FetchRequest { kind, source, wants, haves } = request;
-        let mut _segments_pin = None;
-        // A replica without a ref may have missed the creation of a fork.
-        if matches!(kind, FetchKind::Merge) && list_common_tips(&handle).is_empty() {
-            let target = &handle.transfer;
-            let copy = self.transfer.copy_shared_segments(
-                target,
-                source,
-                target.gate.get_erasure_count(),
-                Purpose::CatchUp,
-            );
-            _segments_pin = Box::pin(copy).await;
-        }
         let result = self.fetch_objects(&handle, source, wants, haves, false).await;
         if result.as_ref().is_err_and(|error| is_storage_full(&**error)) {
             match kind {
@@ -166,6 +153,8 @@ impl ReplicaHost {
         mut haves: Vec<ObjectId>,
         is_push: bool,
     ) -> RpcResult<Pin> {
+        // The forks that wait for the download of their shared packs must not take all permits.
+        let _segments_pin = self.transfer.link_before_fetch(&handle.transfer, source, &wants).await?;
         let _permit = if is_push { None } else { Some(self.transfer.wait_for_fetch_permit(source).await) };
         haves.extend(list_common_tips(handle));
         self.transfer.fetch_and_pin(&handle.transfer, source, wants, haves, is_push).await

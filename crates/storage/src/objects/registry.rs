@@ -15,7 +15,8 @@ use super::{ObjectStore, OidSet};
 use crate::log::Log;
 use crate::record::Record;
 
-const MAX_SEGMENT_OWNER_COUNT: usize = 16_384;
+const MAX_PACK_OWNER_COUNT: usize = 16_384;
+const MAX_REPAIRED_SEGMENT_COUNT: usize = 1024;
 
 type CacheKey = (RepositoryId, ObjectId);
 /// Includes an estimate of the cache's own bytes per entry.
@@ -34,8 +35,10 @@ pub struct StoreRegistry {
     pub entry_cache: Cache<CacheKey, StoredEntry>,
     /// The results of lookups in packs, by manifest version and oid.
     pub packed_entry_cache: Cache<(u64, ObjectId), Option<StoredEntry>>,
-    /// The repository that has last got a segment from a copy. It may have replaced that since.
-    pub segment_owners: Cache<crate::packs::SegmentKey, RepositoryId>,
+    /// The repository that has last got a pack from a copy. It may have replaced that since.
+    pub pack_owners: Cache<crate::packs::PackKey, RepositoryId>,
+    /// The repository that has last replaced a damaged segment, and its new data file.
+    pub repaired_segments: Cache<crate::packs::SegmentKey, (RepositoryId, u64)>,
     /// The records in the overlays, in log order. Each keeps its store open. `None` after shutdown.
     evictions: Mutex<Option<VecDeque<Eviction>>>,
     /// The oids of all `evictions`. It changes only under their lock.
@@ -81,7 +84,8 @@ impl StoreRegistry {
             stores: Mutex::default(),
             entry_cache,
             packed_entry_cache: Cache::new(capacity.div_ceil(4)),
-            segment_owners: Cache::new(MAX_SEGMENT_OWNER_COUNT),
+            pack_owners: Cache::new(MAX_PACK_OWNER_COUNT),
+            repaired_segments: Cache::new(MAX_REPAIRED_SEGMENT_COUNT),
             reencoding_requests: Mutex::default(),
             evictions: Mutex::new(Some(VecDeque::new())),
             overlay_oid_count: AtomicUsize::new(0),

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 
 /// The hash seed, the tip, the length and the checksum of a segment.
 pub type SegmentKey = (u64, ObjectId, u64, u32);
+/// The hash seed and the trailer of a pack, which determine its files.
+pub type PackKey = (u64, Vec<u8>);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -44,7 +46,7 @@ pub struct PackRecord {
     pub tip: Option<ObjectId>,
     /// Empty unless the pack is a segment.
     pub commit_sample: Vec<SampledCommit>,
-    /// Set for a segment that a fork has from its source. It is not merged, because that would copy it for each fork.
+    /// Set for a segment that a fork has from its source, also after its demotion. A merge would copy it for each fork.
     #[serde(with = "refquorum_types::added_field")]
     pub is_linked: bool,
 }

@@ -8,7 +8,7 @@ mod pack_set;
 mod queue;
 
 pub use locator::{select_located_packs, write_locator};
-pub use manifest::{FileRecord, IndexLayout, LocatorRecord, Manifest, PackRecord, SegmentKey};
+pub use manifest::{FileRecord, IndexLayout, LocatorRecord, Manifest, PackKey, PackRecord, SegmentKey};
 pub use pack_file::{ChecksumWriter, write_pack_index};
 pub use pack_set::{PackSet, PackedEntry};
 pub use queue::PackingQueue;

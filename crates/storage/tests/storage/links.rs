@@ -104,13 +104,13 @@ fn packs_a_small_source_once_and_merges_no_linked_segment() {
     let storage = fixture.open_storage();
     let (source, fork) = (storage.open_objects(&REPOSITORY), storage.open_objects(&build_fork_id(0)));
     let first = Revision::default().push_commits(&source, 5, random);
-    source.pack_for_sharing(&get_branch(), first.get_oid()).unwrap();
+    source.pack_for_sharing(&get_branch(), first.commit, first.get_oid()).unwrap();
     assert_eq!(link_fork(&storage, 0, first.get_oid()), None);
 
     let second = first.push_commits(&source, 220, random);
     let third = second.push_commits(&source, 300, random);
     for commit in [&second, &second, &third, &second, &first] {
-        source.pack_for_sharing(&get_branch(), commit.get_oid()).unwrap();
+        source.pack_for_sharing(&get_branch(), third.commit, commit.get_oid()).unwrap();
     }
     assert_eq!(check_segments(&source), [second.get_oid(), third.get_oid()]);
     assert_eq!(link_fork(&storage, 0, third.get_oid()), third.commit);
@@ -293,6 +293,50 @@ fn damage_packed_object(fixture: &Fixture, store: &ObjectStore, oid: ObjectId) {
     assert!(read_object().is_err());
     assert_eq!(store.repair_pack(builder.build_pack()).unwrap(), 1);
     assert!(store.has_damage());
+}
+
+#[test]
+fn repositories_share_the_repair_of_a_shared_segment_unless_that_is_damaged_too() {
+    let fixture = Fixture::with_small_packs();
+    let storage = fixture.open_storage();
+    let contents = [1, 2, 3].map(|seed| generate_bytes(seed, 1000));
+    let commits = share_segment(&storage, &contents);
+    (1..4).for_each(|index| assert_eq!(link_fork(&storage, index, commits[2]), Some(commits[2])));
+    let repositories = [REPOSITORY].into_iter().chain((0..4).map(build_fork_id));
+    let stores: Vec<_> = repositories.map(|repository| storage.open_objects(&repository)).collect();
+    let oid = hash_blob(&contents[0]);
+    let flip_blob = |store: &ObjectStore| {
+        let entry = store.find_entry(&oid).unwrap().unwrap();
+        flip_byte(&fixture.get_path(&format!("data/{}", entry.file)), entry.offset + 5);
+    };
+    let repair_segment = |store: &ObjectStore| {
+        let (cache, mut builder) = (ObjectCache::new(0), PackBuilder::default());
+        assert!(ObjectReader::new(store, &cache, CacheKey(0)).read_object(&oid).is_err());
+        builder.add_blob(&contents[0]);
+        assert_eq!(store.repair_pack(builder.build_pack()).unwrap(), 1);
+        store.run_due_packing(None).unwrap();
+        assert!(!store.has_damage());
+        assert_eq!(read_closure(store, &commits).len(), 9);
+        list_inodes(&fixture, store)
+    };
+    flip_blob(&stores[0]);
+    let first_inodes = repair_segment(&stores[0]);
+    assert_eq!(repair_segment(&stores[1]), first_inodes);
+
+    // No repository knows of this damage.
+    flip_byte(&list_segment_paths(&fixture, &stores[1])[0], 20);
+    let second_inodes = repair_segment(&stores[2]);
+    assert_ne!(second_inodes, first_inodes);
+    assert_eq!(repair_segment(&stores[3]), second_inodes);
+    assert_eq!(repair_segment(&stores[4]), second_inodes);
+
+    for repository in [build_fork_id(1), build_fork_id(2)] {
+        storage.collect_garbage(&repository, || Ok(Vec::new())).unwrap();
+        storage.erase_dead_bytes(&[repository]).unwrap();
+    }
+    index_all_records(&storage);
+    let crashed = fixture.copy_directory();
+    assert_eq!(read_closure(&crashed.open_storage().open_objects(&build_fork_id(3)), &commits).len(), 9);
 }
 
 #[test]

@@ -2,7 +2,6 @@
 //! delta bases, so a copy can end or resume after any pack.
 
 use std::io::{self, Read, Write};
-use std::sync::Arc;
 
 use refquorum_git::TemporaryFile;
 use refquorum_types::{ObjectId, RefName};
@@ -13,7 +12,7 @@ use super::writer::{ManifestUpdate, update_locators};
 use crate::SpaceUse;
 use crate::objects::{COPY_CHUNK_BYTES, ObjectStore};
 use crate::pacing::Urgency;
-use crate::packs::{Manifest, PackRecord, PackSet, SegmentKey};
+use crate::packs::{PackKey, PackRecord, PackSet};
 
 /// One pack of another replica.
 #[derive(Clone, Serialize, Deserialize)]
@@ -73,16 +72,20 @@ impl ObjectStore {
     /// Like [`Self::offer_packs`], for [`Self::find_installed_packs`]. Blocks for one read per pack.
     pub fn offer_resumable_packs(&self) -> io::Result<Vec<OfferedPack>> {
         let (_pin, mut offers) = (self.register_pin([].into()), self.offer_packs()?);
-        let length = self.repository.get_object_format().to_hash_kind().len_in_bytes();
-        for OfferedPack { record: PackRecord { data, .. }, trailer, .. } in &mut offers {
-            trailer.resize(length, 0);
-            self.engine.data_files.read_data(
-                data.number,
-                data.length.saturating_sub(length as u64),
-                trailer,
-            )?;
+        for offer in &mut offers {
+            offer.trailer = self.read_trailer(&offer.record)?;
         }
         Ok(offers)
+    }
+
+    fn read_trailer(&self, PackRecord { data, .. }: &PackRecord) -> io::Result<Vec<u8>> {
+        let mut trailer = vec![0; self.repository.get_object_format().to_hash_kind().len_in_bytes()];
+        let offset = data.length.saturating_sub(trailer.len() as u64);
+        self.engine.data_files.read_data(data.number, offset, &mut trailer).map(|()| trailer)
+    }
+
+    pub fn has_packs(&self) -> io::Result<bool> {
+        Ok(self.load_packs()?.count_packs() > 0)
     }
 
     /// Returns the local packs if they are a prefix of `offers`, as after an interrupted copy. Blocks.
@@ -160,6 +163,7 @@ impl ObjectStore {
         if !update.manifest.packs.iter().map(|pack| &pack.data.number).eq(&installed.0) {
             return Err(io::Error::other("the local packs have changed during the copy"));
         }
+        let key = pack.offer.build_key();
         let OfferedPack { hash_seed, branch, record, promoted_bytes, .. } = pack.offer;
         let (data, index) = (update.adopt_file(pack.data)?, update.adopt_file(pack.index)?);
         (update.manifest.hash_seed, update.manifest.branch) = (hash_seed, branch);
@@ -168,59 +172,63 @@ impl ObjectStore {
         self.schedule_collection();
         update.commit_update()?;
         installed.0.push(data.number);
-        self.record_segment_owner()?;
+        self.engine.stores.pack_owners.insert(key, self.repository.clone());
         update_locators(&source).map(|()| installed)
     }
 }
 
 impl OfferedPack {
-    /// Returns whether the pack is a segment that a fork has from its source.
+    /// Returns whether a fork has the pack from its source. A forced update may have demoted it since.
     pub fn is_linked(&self) -> bool {
-        self.record.is_linked && self.record.tip.is_some()
+        self.record.is_linked
+    }
+
+    /// The repositories that share a pack have the same seed.
+    pub fn get_hash_seed(&self) -> u64 {
+        self.hash_seed
+    }
+
+    fn build_key(&self) -> PackKey {
+        (self.hash_seed, self.trailer.clone())
     }
 }
 
 impl ObjectStore {
-    /// Links the first of `offers`, as far as an earlier copy has installed the same segments in another repository.
+    /// Links the first of `offers`, as far as an earlier copy has installed the same packs in another repository.
     /// Returns `None` if this repository has a pack. Blocks.
-    pub fn link_offered_segments(
-        &self,
-        offers: &[OfferedPack],
-    ) -> io::Result<Option<(usize, InstalledPacks)>> {
-        if self.load_packs()?.count_packs() > 0 {
+    pub fn link_offered_packs(&self, offers: &[OfferedPack]) -> io::Result<Option<InstalledPacks>> {
+        if self.has_packs()? {
             return Ok(None);
         }
-        let keys: Vec<_> =
-            offers.iter().map_while(|offer| offer.record.build_segment_key(offer.hash_seed)).collect();
-        let count_segments = |packs: &PackSet| {
-            let Manifest { hash_seed, packs, .. } = &packs.manifest;
-            let is_equal =
-                |(pack, key): &(&PackRecord, &SegmentKey)| pack.build_segment_key(*hash_seed) == Some(**key);
-            Ok(packs.iter().zip(&keys).take_while(is_equal).count())
-        };
-        for donor in keys.iter().rev().filter_map(|key| self.engine.stores.segment_owners.get(key)) {
-            let (donor, branch) = (Self::open_store(&self.engine, &donor), offers[0].branch.clone());
+        let owners = &self.engine.stores.pack_owners;
+        for donor in offers.iter().rev().filter_map(|offer| owners.get(&offer.build_key())) {
+            let donor = Self::open_store(&self.engine, &donor);
+            let select_packs = |packs: &PackSet| {
+                let mut selected = Vec::new();
+                for (local, offer) in packs.manifest.packs.iter().zip(offers) {
+                    let PackRecord { data, index, ranges, layout, .. } = &offer.record;
+                    if (local.data.length, local.index.length) != (data.length, index.length)
+                        || (&local.ranges, &local.layout) != (ranges, layout)
+                        || (packs.manifest.hash_seed, donor.read_trailer(local)?) != offer.build_key()
+                    {
+                        break;
+                    }
+                    // Each repository demotes a segment by itself, so the tip is that of the offer.
+                    let record = PackRecord { data: local.data, index: local.index, ..offer.record.clone() };
+                    selected.push((record, offer.promoted_bytes));
+                }
+                Ok(selected)
+            };
             if donor.check_intact().is_ok()
-                && self
-                    .link_segments(&donor, branch, count_segments, |index| offers[index].is_linked())?
-                    .is_some()
+                && let Some((records, _pin)) =
+                    self.link_packs(&donor, offers[0].branch.clone(), select_packs)?
             {
-                let packs = self.record_segment_owner()?;
-                let files = packs.manifest.packs.iter().map(|pack| pack.data.number).collect();
-                return Ok(Some((packs.count_packs(), InstalledPacks(files))));
+                for offer in &offers[..records.len()] {
+                    owners.insert(offer.build_key(), self.repository.clone());
+                }
+                return Ok(Some(InstalledPacks(records.iter().map(|record| record.data.number).collect())));
             }
         }
-        Ok(Some((0, InstalledPacks::default())))
-    }
-
-    /// Offers the current segments, which it returns, to [`Self::link_offered_segments`].
-    fn record_segment_owner(&self) -> io::Result<Arc<PackSet>> {
-        let packs = self.load_packs()?;
-        for key in
-            packs.manifest.packs.iter().map_while(|pack| pack.build_segment_key(packs.manifest.hash_seed))
-        {
-            self.engine.stores.segment_owners.insert(key, self.repository.clone());
-        }
-        Ok(packs)
+        Ok(Some(InstalledPacks::default()))
     }
 }

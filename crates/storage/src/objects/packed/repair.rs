@@ -66,9 +66,20 @@ impl ObjectStore {
                 plan.add_entry(entry);
             }
             if is_complete {
-                let tip = update.manifest.packs[pack_index].tip;
-                update.replace_packs(pack_index..pack_index + 1, plan, tip)?;
+                let damaged = update.manifest.packs[pack_index].clone();
+                if !self.link_repaired_segment(&mut update, pack_index)? {
+                    update.replace_packs(pack_index..pack_index + 1, plan, damaged.tip)?;
+                    update.manifest.packs[pack_index].is_linked = damaged.is_linked;
+                }
+                let key = damaged.build_segment_key(update.manifest.hash_seed);
+                let repaired_file = update.manifest.packs[pack_index].data.number;
                 update.commit_update()?;
+                if let Some(key) = key {
+                    self.engine
+                        .stores
+                        .repaired_segments
+                        .insert(key, (self.repository.clone(), repaired_file));
+                }
                 tracing::warn!(repository = ?self.repository, file, "rewrote a damaged pack");
             }
         }

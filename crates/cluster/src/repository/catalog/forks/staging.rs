@@ -44,8 +44,10 @@ impl StageFork {
                 _ => replicas.fetch_objects(&source, caller, vec![commit], Vec::new(), false).await,
             }
         };
+        let branch = self.content.shared_history.as_ref().map(|(branch, _)| branch.as_str());
+        let source_tip = branch.and_then(|branch| source.get_registers().get_register(branch)?.get_oid());
         let (source, fork) = (source.transfer.clone(), fork.transfer.clone());
-        repositories.transfer.store_fork_objects(source, fork, self.content, pin_source).await
+        repositories.transfer.store_fork_objects(source, fork, self.content, source_tip, pin_source).await
     }
 }
 

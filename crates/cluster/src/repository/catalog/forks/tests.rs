@@ -1,3 +1,4 @@
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use refquorum_git::object::{FileMode, Signature, TreeEntry, encode_commit, encode_tree};
@@ -8,6 +9,7 @@ use super::*;
 use crate::collector::bundle_files::build_bundle_directory;
 use crate::object_transfer::fork_objects::MAX_CONCURRENT_FORK_COUNT;
 use crate::replica_host::register::SwapRegister;
+use crate::rpc::Rpc;
 use crate::test_node::{TestNode, wait_until};
 use crate::{PurgeScope, RefUpdate, Relatives};
 
@@ -150,6 +152,30 @@ async fn fork_in_progress_loses_its_name_to_a_creation_and_survives_a_fence() {
             source.repositories.open_repository(&name, 0).await.unwrap().read_all_refs().await.unwrap();
         assert_eq!(refs.get_ref("refs/heads/main").map(|target| target.oid), (!is_created).then_some(commit));
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fetch_of_a_missed_fork_links_the_packs_of_an_earlier_one() {
+    let nodes = TestNode::start_cluster().await;
+    let replicas = TestNode::create_repository(&nodes).await;
+    let content: Vec<u8> = (0..1 << 20).map(|_| rand::random()).collect();
+    let (source, commit) = (&replicas[0], push_root_commit(&replicas[0], &content).await);
+    let shared_history = Some((source.get_default_branch().clone(), commit));
+    let content = ForkContent { commit, branch: source.get_default_branch().clone(), shared_history };
+    let (coordinator, late_node) = (nodes[0].cluster.context.node_id, &replicas[4].repositories.replicas);
+    for index in 0..3 {
+        let key = RepositoryKey::Git { object_format: ObjectFormat::Sha1, serial: [index; 12] };
+        let fork = RepositoryId { group: source.get_id().group, key };
+        let staging =
+            StageFork { source: source.get_id().clone(), fork: fork.clone(), content: content.clone() };
+        staging.execute(&source.repositories, coordinator).await.unwrap();
+        let handle = late_node.open_acceptor_replica(&fork).await.unwrap();
+        let pin = late_node.fetch_objects(&handle, coordinator, vec![commit], Vec::new(), false).await;
+        assert!(pin.unwrap().is_complete());
+    }
+    let files = std::fs::read_dir(nodes[4].cluster.context.config.data_directory.join("data")).unwrap();
+    let files = files.filter_map(|file| file.unwrap().metadata().ok());
+    assert_eq!(files.filter(|file| file.len() >= 1 << 20 && file.nlink() == 3).count(), 3);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
