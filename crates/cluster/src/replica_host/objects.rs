@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt, TryFutureExt};
+use futures_util::{FutureExt, StreamExt};
 use refquorum_replication::{FetchKind, FetchRequest, Replica};
 use refquorum_storage::Pin;
 use refquorum_types::{NodeId, ObjectId, QUORUM_SIZE, RepositoryId};
@@ -13,7 +13,6 @@ use tokio::time::Instant;
 
 use super::{Event, ReplicaHandle, ReplicaHost};
 use crate::object_transfer::disk_space::{FULL_DISK_RETRY_DELAY, is_storage_full};
-use crate::object_transfer::fetch::Purpose;
 use crate::object_transfer::pushed_pack::PushedPackId;
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::{PackStreams, Result};
@@ -70,7 +69,7 @@ impl ReplicaHost {
     /// Copies the objects that no attachment carries to a majority before their transaction starts, so that the
     /// transaction is undecided, and blocks readers, for a round trip only. `own_copy` returns whether this replica
     /// has the objects. `spare_nodes` are asked only after [`SPARE_PULL_DELAY`]. A peer pulls `pushed_pack` unless
-    /// its stream succeeds.
+    /// its stream succeeds. A copy counts only if its replica can also store the vote.
     pub(crate) async fn replicate_objects(
         self: &Arc<Self>,
         handle: &ReplicaHandle,
@@ -107,14 +106,15 @@ impl ReplicaHost {
                 result => result,
             }
         };
-        let mut pulls: FuturesUnordered<_> =
-            peers.map(|peer| pull_objects(peer).unwrap_or_else(|_| false).left_future()).collect();
+        let can_vote =
+            async |peer| pull_objects(peer).await.unwrap_or(false) && self.has_space_for_deciding_vote(peer);
+        let mut pulls: FuturesUnordered<_> = peers.map(|peer| can_vote(peer).left_future()).collect();
         pulls.push(wait_if_spare(self.context.node_id).then(|()| own_copy).right_future());
         let (started_at, mut copy_count) = (Instant::now(), 0);
         while copy_count < QUORUM_SIZE {
             let Some(has_copy) = pulls.next().await else {
                 return Err(self.context.build_no_quorum_error(format!(
-                    "{copy_count} of the required {QUORUM_SIZE} replicas stored the objects"
+                    "{copy_count} of the required {QUORUM_SIZE} replicas stored the objects and have disk space for a vote"
                 )));
             };
             copy_count += usize::from(has_copy);
@@ -132,18 +132,6 @@ impl ReplicaHost {
     /// Performs a fetch of the replica, and reports its end.
     pub(super) async fn run_fetch(self: Arc<Self>, handle: Arc<ReplicaHandle>, request: FetchRequest) {
         let FetchRequest { kind, source, wants, haves } = request;
-        let mut _segments_pin = None;
-        // A replica without a ref may have missed the creation of a fork.
-        if matches!(kind, FetchKind::Merge) && list_common_tips(&handle).is_empty() {
-            let target = &handle.transfer;
-            let copy = self.transfer.copy_shared_segments(
-                target,
-                source,
-                target.gate.get_erasure_count(),
-                Purpose::CatchUp,
-            );
-            _segments_pin = Box::pin(copy).await;
-        }
         let result = self.fetch_objects(&handle, source, wants, haves, false).await;
         if result.as_ref().is_err_and(|error| is_storage_full(&**error)) {
             match kind {
@@ -165,6 +153,8 @@ impl ReplicaHost {
         mut haves: Vec<ObjectId>,
         is_push: bool,
     ) -> RpcResult<Pin> {
+        // The forks that wait for the download of their shared packs must not take all permits.
+        let _segments_pin = self.transfer.link_before_fetch(&handle.transfer, source, &wants).await?;
         let _permit = if is_push { None } else { Some(self.transfer.wait_for_fetch_permit(source).await) };
         haves.extend(list_common_tips(handle));
         self.transfer.fetch_and_pin(&handle.transfer, source, wants, haves, is_push).await
