@@ -69,6 +69,37 @@ fn lines_name_only_the_updates_that_have_happened() {
     entries[2..].iter().zip(&expected).for_each(|(actual, expected)| assert_fields(actual, expected));
 }
 
+/// B911
+#[test]
+fn line_of_a_duplicate_after_a_rename_has_no_effect() {
+    let cluster = TestCluster::start_private(SMALL_CLUSTER);
+    let remote = cluster.create_remote();
+    let base = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "base"));
+    let source = remote.create_commit(EAST_1, &build_file_commit(MAIN, Some(&base), "source"));
+    let requests = [
+        ("/commits", build_file_commit("refs/heads/other", None, "file")),
+        (
+            "/ref-transactions",
+            json!({"updates": [{"name": "refs/heads/work", "old_oid": null, "new_oid": base}]}),
+        ),
+        ("/merges", json!({"target": "refs/heads/work", "source_oid": source})),
+    ];
+    let send_requests = || {
+        for (suffix, body) in &requests {
+            let response = crate::idempotency::send_keyed(&remote, EAST_1, "key", "POST", suffix, body);
+            assert!(response.status < 300, "suffix={suffix}, text={}", response.text);
+        }
+    };
+    send_requests();
+    let new_name = json!({"name": format!("{}-renamed", remote.name)});
+    remote.call_api(EAST_1, "POST", "/rename", &new_name).expect_status(200);
+    send_requests();
+    remote.call_api(EAST_1, "PUT", "", &json!({})).expect_status(201);
+    send_requests();
+    let entries = list_entries(&cluster, |entry| entry["no_effect"] == "repetition");
+    assert_eq!(entries.len(), 2 * requests.len(), "entries={entries:#?}");
+}
+
 #[test]
 fn failed_advertisement_of_a_push_has_a_line() {
     let (cluster, local) = (TestCluster::start_private(SMALL_CLUSTER), GitRepository::create_empty());
