@@ -10,10 +10,9 @@
 
 use std::sync::Arc;
 
-use futures_util::StreamExt;
 use refquorum_replication::{Command, Registers, Selector, UpdateRequest};
 use refquorum_storage::{SpaceUse, StateBatch};
-use refquorum_types::{ClusterVersion, NodeId, QUORUM_SIZE, RefName, RepositoryId};
+use refquorum_types::{ClusterVersion, Epoch, NodeId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use super::Repositories;
@@ -58,15 +57,21 @@ pub(crate) struct ExchangeRejections {
 impl Rpc for ExchangeRejections {
     const PATH: &'static str = "/exchange-rejections";
     type Service = Repositories;
-    type Response = Vec<RequestDigest>;
+    type Response = (Epoch, Vec<RequestDigest>);
 
     async fn execute(self, repositories: &Arc<Repositories>, _caller: NodeId) -> RpcResult<Self::Response> {
-        let Repositories { context, replicas, .. } = &**repositories;
+        repositories.execute_in_one_epoch(&self.repository, || self.exchange_marks(repositories)).await
+    }
+}
+
+impl ExchangeRejections {
+    async fn exchange_marks(&self, repositories: &Repositories) -> RpcResult<Vec<RequestDigest>> {
+        let Repositories { context, replicas, .. } = repositories;
         let (storage, repository) = (&context.storage, &self.repository);
         let handle = replicas.open_voting_replica(repository).await?;
         storage.wait_until_indexed(storage.get_recovered_position()).await;
         let (mut marked_digests, mut batch) = (Vec::new(), StateBatch::new());
-        for digest in self.digests {
+        for &digest in &self.digests {
             let has_mark = storage.get_state(repository, &build_rejection_key(digest))?.is_some();
             if self.stores_marks && !has_mark {
                 add_rejection(&mut batch, digest, context);
@@ -82,8 +87,6 @@ impl Rpc for ExchangeRejections {
             }
             storage.wait_until_indexed(storage.append_batch(repository, batch)).await;
         }
-        // A node that has lost its seat meanwhile may have removed a mark.
-        replicas.open_voting_replica(repository).await?;
         Ok(marked_digests)
     }
 }
@@ -95,14 +98,11 @@ impl Repository {
         stores_marks: bool,
     ) -> Result<Vec<RequestDigest>> {
         let request = ExchangeRejections { repository: self.handle.id.clone(), digests, stores_marks };
-        let responses = self.repositories.call_all_voters(self.handle.id.group, request);
-        let responses: Vec<_> = responses.take(QUORUM_SIZE).collect().await;
-        if responses.len() < QUORUM_SIZE {
-            let action = if stores_marks { "stored the rejection" } else { "searched for a rejection" };
-            let cause = format!("fewer than {QUORUM_SIZE} replicas {action} of the idempotency key");
-            return Err(self.repositories.context.build_no_quorum_error(cause));
-        }
-        Ok(responses.concat())
+        let action = match stores_marks {
+            true => "stored the rejection of the idempotency key",
+            false => "searched for a rejection of the idempotency key",
+        };
+        Ok(self.repositories.call_majority(self.handle.id.group, request, action).await?.concat())
     }
 
     /// Returns those of `digests` of which an attempt may have been rejected.

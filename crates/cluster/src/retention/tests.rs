@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use refquorum_storage::StateBatch;
-use refquorum_types::{QUORUM_SIZE, SEAT_COUNT};
+use refquorum_types::{QUORUM_SIZE, RepositoryId, SEAT_COUNT};
 
 use super::rules::{TruncationDecision, merge_start_times};
 use super::{Observation, Observations, RunningTime};
@@ -36,17 +36,19 @@ pub(crate) async fn set_row_ages(replicas: &[Repository], age: Duration) {
     wait_for_all_voters(replicas).await;
     for replica in replicas {
         replica.read_all_refs().await.unwrap();
-        let (context, mut batch) = (&replica.repositories.context, StateBatch::new());
-        context.storage.wait_until_indexed(context.storage.get_last_position()).await;
-        for table in TABLES {
-            for row in
-                context.storage.scan_state(replica.get_id(), table.get_prefix(), None, usize::MAX).unwrap()
-            {
-                table.put_row(&mut batch, &row, build_start_time(context, age), context).unwrap();
-            }
-        }
-        context.storage.wait_until_indexed(context.storage.append_batch(replica.get_id(), batch)).await;
+        set_replica_row_ages(&replica.repositories.context, replica.get_id(), age).await;
     }
+}
+
+pub(crate) async fn set_replica_row_ages(context: &NodeContext, repository: &RepositoryId, age: Duration) {
+    let mut batch = StateBatch::new();
+    context.storage.wait_until_indexed(context.storage.get_last_position()).await;
+    for table in TABLES {
+        for row in context.storage.scan_state(repository, table.get_prefix(), None, usize::MAX).unwrap() {
+            table.put_row(&mut batch, &row, build_start_time(context, age), context).unwrap();
+        }
+    }
+    context.storage.wait_until_indexed(context.storage.append_batch(repository, batch)).await;
 }
 
 #[derive(Clone, Copy, Default)]

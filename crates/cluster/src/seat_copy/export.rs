@@ -19,6 +19,7 @@ use crate::event_log::clock::LogBounds;
 use crate::membership::MembershipDriver;
 use crate::object_transfer::fetch::PackRequest;
 use crate::rpc::{Rpc, RpcResult};
+use crate::tables::receipt_archive::build_rejection_prefix;
 use crate::tables::registers::records::{list_seat_digests, read_stored_seat_copy};
 
 const MAX_DIGEST_COUNT: usize = 4096;
@@ -43,7 +44,8 @@ pub(crate) struct Export<T> {
     pub log_bounds: LogBounds,
 }
 
-/// Consecutive repositories of a group, each with a digest of its registers and votes.
+/// Consecutive repositories of a group, each with a digest of its registers, its votes and its marks of rejected
+/// keys, which a majority stores without a change of a register.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct DigestPage {
     pub digests: Vec<(RepositoryId, u128)>,
@@ -58,7 +60,8 @@ impl DigestPage {
         group: GroupId,
         start_after: Option<&RepositoryId>,
     ) -> io::Result<Self> {
-        let digests = list_seat_digests(storage, group, start_after, MAX_DIGEST_COUNT)?;
+        let digests =
+            list_seat_digests(storage, group, start_after, MAX_DIGEST_COUNT, &build_rejection_prefix())?;
         let end = digests.get(MAX_DIGEST_COUNT - 1).map(|(repository, _)| repository.clone());
         Ok(Self {
             digests: digests.into_iter().filter_map(|(id, digest)| Some((id, digest?))).collect(),

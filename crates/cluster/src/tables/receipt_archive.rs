@@ -68,8 +68,12 @@ pub(crate) fn build_index_prefix(digest: RequestDigest) -> Vec<u8> {
 /// That of all marks of rejections. No register has this hash.
 const REJECTION_POSITION: ArchivePosition = ArchivePosition { register_hash: u128::MAX, version: 0 };
 
+pub(crate) fn build_rejection_prefix() -> Vec<u8> {
+    REJECTION_POSITION.build_key()
+}
+
 pub(crate) fn build_rejection_key(digest: RequestDigest) -> Vec<u8> {
-    [REJECTION_POSITION.build_key(), encode_value(&digest)].concat()
+    [build_rejection_prefix(), encode_value(&digest)].concat()
 }
 
 pub(crate) fn add_rejection(batch: &mut StateBatch, digest: RequestDigest, context: &NodeContext) {

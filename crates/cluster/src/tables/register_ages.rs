@@ -1,4 +1,4 @@
-//! The ages of the register values that expire: the root of a deleted repository, and the receipts of a ref.
+//! The ages of the register values that expire: the root of a deleted repository, receipts, and the owners of a name.
 //!
 //! A key has the name and a hash of the value, so a row never applies to a later value. The row that a seat copy has
 //! stored takes precedence over the one that the import of the register then records. A value without a row precedes
@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::deletion::is_retained_root;
 use super::keys::REGISTER_AGE_PREFIX;
 use super::registers::catalog::ROOT_NAME;
-use super::registers::receipts::RECEIPT_PREFIX;
+use super::registers::receipts::{OWNERS_NAME, RECEIPT_PREFIX};
 use super::registers::records::read_stored_value;
 use super::{
     DerivedTable, ReplicaView, Row, RowPage, RowRange, RowSummary, Snapshots, Step, find_newest_register,
@@ -31,7 +31,9 @@ const RECORDED_SUFFIX: u8 = 1;
 pub(crate) struct RegisterAgeTable;
 
 fn has_age(name: &RefName, value: &Value) -> bool {
-    name.as_str().starts_with(RECEIPT_PREFIX) || (*name == *ROOT_NAME && is_retained_root(value))
+    name.as_str().starts_with(RECEIPT_PREFIX)
+        || name.as_str() == OWNERS_NAME
+        || (*name == *ROOT_NAME && is_retained_root(value))
 }
 
 pub(crate) fn build_key_prefix(name: &RefName, value: &Value) -> Vec<u8> {

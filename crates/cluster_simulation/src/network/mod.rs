@@ -52,6 +52,8 @@ pub struct Network {
     pub blocked_requests: Mutex<Vec<(NodeId, &'static str)>>,
     /// Limits `blocked_requests` to those that name this repository.
     pub blocked_repository: Mutex<Option<refquorum_types::RepositoryId>>,
+    /// Requests with such a path to the node wait at their sender.
+    pub delayed_requests: Mutex<Vec<(NodeId, &'static str)>>,
     pub loss_filter: Mutex<Option<LossFilter>>,
     /// The port of each node that has left port 1. A process reads the addresses at its start.
     pub ports: Mutex<BTreeMap<NodeId, u16>>,

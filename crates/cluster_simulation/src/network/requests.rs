@@ -60,6 +60,9 @@ impl Endpoint {
     ) -> Result<Response<Body>, RequestError> {
         let (head, body) = request.into_parts();
         let body = body.collect().await.map(|body| body.to_bytes());
+        while self.network.delayed_requests.lock().iter().any(|entry| *entry == (node, head.uri.path())) {
+            sleep(Duration::from_millis(1)).await;
+        }
         let names_repository =
             self.network.blocked_repository.lock().as_ref().map(encode_value).is_none_or(|id| {
                 body.as_ref().is_ok_and(|body| body.windows(id.len()).any(|bytes| *bytes == *id))

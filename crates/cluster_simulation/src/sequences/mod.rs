@@ -12,6 +12,7 @@ mod forks;
 mod name_duplicates;
 mod recovery;
 mod ref_duplicates;
+mod rejected_keys;
 mod renames;
 mod retention;
 mod revocations;

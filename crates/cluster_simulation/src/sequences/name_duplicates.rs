@@ -12,6 +12,7 @@ use refquorum_types::{ObjectFormat, RefName};
 
 use super::catalog_duplicates::run_with_stalls;
 use super::*;
+use crate::clocks::set_clock_offset;
 use crate::random::{choose_weighted, sample_duration};
 
 const ROUND_COUNT: usize = 12;
@@ -172,6 +173,51 @@ fn keyed_write_has_one_outcome_in_all_repositories_of_its_name() {
         }
         for expected in [Outcome::Committed, Outcome::Repeated, Outcome::Rejected] {
             assert!(all_outcomes.contains(&expected), "no attempt is {expected:?}");
+        }
+        Ok(())
+    });
+}
+
+/// B900
+#[test]
+fn keyed_write_keeps_its_outcome_after_a_jump_of_all_clocks() {
+    run_sequence(&[], 4, async |simulation| {
+        let build_name = || RepositoryName::parse_str("owners/clocks").unwrap();
+        let run_operation = async |index, operation| {
+            let execute =
+                async move |cluster| execute_operation(cluster, build_name(), index, operation).await;
+            run_command(simulation.get_machine("east-1"), execute).await.unwrap()
+        };
+        let send_attempt =
+            async |node, index| {
+                let attempt =
+                    async move |cluster: Arc<Cluster>| match execute_attempt(&cluster, &build_name(), index)
+                        .await
+                    {
+                        Err(Error::Moved) => execute_attempt(&cluster, &build_name(), index).await,
+                        result => result,
+                    };
+                run_command(simulation.get_machine(node), attempt).await.unwrap()
+            };
+        run_operation(0, Operation::Create).await;
+        assert_eq!(send_attempt("east-1", 0).await, Outcome::Committed);
+        run_operation(1, Operation::Rename).await;
+        assert_eq!(send_attempt("east-1", 1).await, Outcome::Rejected);
+        run_operation(2, Operation::Create).await;
+        assert_eq!(send_attempt("east-1", 2).await, Outcome::Committed);
+        FOUNDER_NAMES.iter().for_each(|name| set_clock_offset(name, Duration::from_hours(26)));
+        sleep(REACTION_TIME).await;
+        // The first attempts use the cached list, the next ones read it, and the last ones rewrite it.
+        for (node, replaces_owner) in [("east-1", false), ("west-1", false), ("west-1", true)] {
+            if replaces_owner {
+                run_operation(3, Operation::Purge).await;
+                run_operation(4, Operation::Create).await;
+            }
+            for (index, expected) in
+                [Outcome::Repeated, Outcome::Rejected, Outcome::Repeated].into_iter().enumerate()
+            {
+                assert_eq!(send_attempt(node, index).await, expected, "node={node}, index={index}");
+            }
         }
         Ok(())
     });

@@ -79,7 +79,7 @@ impl Simulation {
         run_command(&self.choose_machine(), apply).await.is_ok_and(|results| results[0].is_ok())
     }
 
-    async fn create_repository_with_commit(&self) -> (RepositoryName, ObjectId) {
+    pub(super) async fn create_repository_with_commit(&self) -> (RepositoryName, ObjectId) {
         let name = RepositoryName::parse_str("duplicates/refs").unwrap();
         let settings = refquorum_cluster::RepositorySettings {
             default_branch: RefName::from_trusted("refs/heads/main"),

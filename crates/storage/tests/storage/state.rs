@@ -244,13 +244,15 @@ fn summarizes_repositories_with_any_number_of_keys() {
         entries.iter().for_each(|(key, value)| batch.put_key(key, value));
         digest.into_iter().for_each(|digest| batch.set_digest(digest));
         storage.append_batch(&repository, batch);
-        refquorum_storage::RepositorySummary { repository, entries, digest }
+        let key_hash =
+            (0..key_count).fold(0, |hash, index| hash ^ xxhash_rust::xxh3::xxh3_128(&[b'b', index]));
+        refquorum_storage::RepositorySummary { repository, entries, digest, key_hash }
     };
     let expected: Vec<_> = (0..50).map(store_repository).collect();
     put_state(&storage, &create_repository_id(2, 0), b"a", b"");
     index_all_records(&storage);
     let summarize = |start_after, limit| {
-        storage.summarize_repositories(GroupId(1), start_after, limit, &[b"a", b"c"]).unwrap()
+        storage.summarize_repositories(GroupId(1), start_after, limit, &[b"a", b"c"], Some(b"b")).unwrap()
     };
     assert_eq!(summarize(None, 100), expected);
     assert_eq!(summarize(Some(&expected[19].repository), 20), expected[20..40]);

@@ -6,20 +6,20 @@
 //! A request that finds no owner stores its rejection beside the entry, and lists the entry among the owners. It then
 //! resolves the name again. If the name is still free, every earlier attempt has an outdated root, and the next owner
 //! finds the rejection. Otherwise the request starts again, and the present owner decides it.
+//!
+//! Each end of an owner and each such rejection changes the list, so the age of its value is a lower bound of theirs.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use quick_cache::sync::Cache;
 use refquorum_replication::Value;
 use refquorum_types::encoding::{decode_for_update, encode_value};
-use refquorum_types::{
-    ClusterVersion, NodeId, QUORUM_SIZE, RefName, RepositoryId, RepositoryKey, RepositoryName,
-};
+use refquorum_types::{ClusterVersion, Epoch, NodeId, RefName, RepositoryId, RepositoryKey, RepositoryName};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::receipts::{CatalogRequest, ReceiptState};
 use super::rejections::{Rejection, StoredRejection};
@@ -28,36 +28,30 @@ use crate::replica_host::register::{ReadRegister, SwapRegister};
 use crate::rpc::{Rpc, RpcResult};
 use crate::tables::receipt_archive::{build_rejection_key, find_stored_receipts};
 use crate::tables::registers::catalog::PendingReceipt;
-use crate::tables::registers::receipts::{decode_receipts, hash_repository_name};
+use crate::tables::registers::receipts::{OWNERS_NAME, decode_receipts, hash_repository_name};
 use crate::{Credential, Error, KeyedWrite, Receipt, Repositories, Repository, RequestDigest, Result};
 
-/// A register beside the catalog entry: a list of [`ReceiptOwner`], newest first.
-const OWNERS_NAME: &str = "receipt-owners";
 const MAX_OWNER_COUNT: usize = 16;
-/// The retention of a receipt, and a margin for the clocks.
+/// The retention of a receipt, and a margin for the duration of a request.
 const SEARCH_DURATION: Duration = Duration::from_hours(25);
-/// A rejection beside the entry renews the entry's `end_time` if that is older than this, which the margin covers.
-const RENEWAL_INTERVAL: Duration = Duration::from_mins(10);
+/// A node reads a cached list with former owners again after this time, because they may have expired.
+const REFRESH_INTERVAL: Duration = Duration::from_mins(10);
 
+/// The register [`OWNERS_NAME`] has a list of these, newest first.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ReceiptOwner {
     /// A Git repository, or the catalog entry if requests were rejected while the name was free.
     repository: RepositoryId,
-    /// When the next owner has recorded itself, or for the catalog entry about the time of its last rejection.
+    /// When the next owner has recorded itself, or for the catalog entry the time of its last rejection. It can only
+    /// delay the expiry.
     end_time: Option<SystemTime>,
 }
 
 #[cfg(test)]
 refquorum_golden::register_type!("receipt-owners", Vec<ReceiptOwner>);
 
-impl ReceiptOwner {
-    fn may_have_receipts(&self, now: SystemTime) -> bool {
-        self.end_time.is_none_or(|end_time| now < end_time + SEARCH_DURATION)
-    }
-}
-
-/// The other owners of a name, which cannot change while a repository keeps its token key.
-pub(crate) struct FormerOwnerCache(Cache<(RepositoryName, RepositoryKey), Vec<ReceiptOwner>>);
+/// The other owners of a name, and the time of their read. They can only expire while a repository keeps its token key.
+pub(crate) struct FormerOwnerCache(Cache<(RepositoryName, RepositoryKey), (Vec<ReceiptOwner>, Instant)>);
 
 impl Default for FormerOwnerCache {
     fn default() -> Self {
@@ -83,16 +77,18 @@ pub(crate) struct SearchFormerOwner {
 impl Rpc for SearchFormerOwner {
     const PATH: &'static str = "/search-former-owner";
     type Service = Repositories;
-    type Response = (Vec<Receipt>, bool);
+    type Response = (Epoch, (Vec<Receipt>, bool));
 
     async fn execute(self, repositories: &Arc<Repositories>, _caller: NodeId) -> RpcResult<Self::Response> {
-        let Self { repository, register_name, digest } = self;
         // A voter of a purge still has the register, or has archived it.
-        let read = repositories.replicas.read_as_voter(&repository, move |replica| {
-            let mark = replica.storage.get_state(replica.repository, &build_rejection_key(digest))?;
-            Ok((find_stored_receipts(replica, &register_name, digest)?, mark.is_some()))
-        });
-        read.await
+        let search_replica = || {
+            let (register_name, digest) = (self.register_name.clone(), self.digest);
+            repositories.replicas.read_as_voter(&self.repository, move |replica| {
+                let mark = replica.storage.get_state(replica.repository, &build_rejection_key(digest))?;
+                Ok((find_stored_receipts(replica, &register_name, digest)?, mark.is_some()))
+            })
+        };
+        repositories.execute_in_one_epoch(&self.repository, search_replica).await
     }
 }
 
@@ -108,10 +104,10 @@ impl Repository {
             return Ok(None);
         }
         let owners = match repositories.former_owners.0.get(&key) {
-            Some(owners) => owners,
-            None => {
+            Some((owners, read_at)) if owners.is_empty() || read_at.elapsed() < REFRESH_INTERVAL => owners,
+            _ => {
                 let owners = Box::pin(self.record_receipt_owner(credential)).await?;
-                repositories.former_owners.0.insert(key, owners.clone());
+                repositories.former_owners.0.insert(key, (owners.clone(), Instant::now()));
                 owners
             }
         };
@@ -135,7 +131,7 @@ impl Repository {
                 self.read_refs([]).await?;
             }
             let now = repositories.context.estimate_cluster_time();
-            owners.retain(|owner| owner.repository != *repository && owner.may_have_receipts(now));
+            owners.retain(|owner| owner.repository != *repository);
             owners.iter_mut().for_each(|owner| owner.end_time = owner.end_time.or(Some(now)));
             owners.insert(0, ReceiptOwner { repository: repository.clone(), end_time: None });
             if repositories.swap_owners(credential, name, expected, &mut owners).await? {
@@ -151,10 +147,32 @@ impl Repositories {
         Ok(ReadRegister { repository: self.get_catalog_id(name)?, name: RefName::from_trusted(OWNERS_NAME) })
     }
 
+    /// Returns the value of the register, and its owners that have not expired.
     async fn read_owners(&self, name: &RepositoryName) -> Result<(Option<Bytes>, Vec<ReceiptOwner>)> {
-        let bytes = self.replicas.read_register(self.build_owners_read(name)?).await?;
-        let owners = bytes.as_ref().map_or(Ok(Vec::new()), |bytes| decode_for_update(bytes))?;
-        Ok((bytes, owners))
+        let read = self.build_owners_read(name)?;
+        let Some(bytes) = self.replicas.read_register(read.clone()).await? else {
+            return Ok((None, Vec::new()));
+        };
+        let mut owners: Vec<ReceiptOwner> = decode_for_update(&bytes)?;
+        let now = self.context.estimate_cluster_time();
+        let is_overdue =
+            |owner: &ReceiptOwner| owner.end_time.is_some_and(|time| time + SEARCH_DURATION <= now);
+        if owners.iter().any(is_overdue) && self.is_register_expired(read, bytes.clone()).await {
+            owners.retain(|owner| !is_overdue(owner));
+        }
+        Ok((Some(bytes), owners))
+    }
+
+    /// Returns whether three replicas have each had `bytes` in the register for [`SEARCH_DURATION`] of running time.
+    async fn is_register_expired(
+        &self,
+        ReadRegister { repository, name }: ReadRegister,
+        bytes: Bytes,
+    ) -> bool {
+        let registers = vec![(name, Value::Data(bytes))];
+        !Box::pin(self.collector.select_expired_registers(&repository, registers, SEARCH_DURATION))
+            .await
+            .is_empty()
     }
 
     /// Truncates `owners` to [`MAX_OWNER_COUNT`] repositories, and writes them.
@@ -178,19 +196,20 @@ impl Repositories {
     /// Makes the later owners of `name` search for the rejections beside its entry.
     async fn record_entry_as_owner(&self, credential: Credential, name: &RepositoryName) -> Result<()> {
         let catalog_id = self.get_catalog_id(name)?;
-        for _ in 0..MAX_ATTEMPT_COUNT {
-            let ((expected, mut owners), now) =
-                (self.read_owners(name).await?, self.context.estimate_cluster_time());
-            let is_recent = |owner: &ReceiptOwner| {
-                owner.repository == catalog_id
-                    && owner.end_time.is_some_and(|time| now < time + RENEWAL_INTERVAL)
-            };
-            if owners.iter().any(is_recent) {
+        for attempt_index in 0..MAX_ATTEMPT_COUNT {
+            let (expected, mut owners) = self.read_owners(name).await?;
+            let entry = owners.iter().find(|owner| owner.repository == catalog_id);
+            // The write that has failed the previous swap has restarted the age of the list.
+            if attempt_index > 0 && entry.is_some() {
                 return Ok(());
             }
+            // The value must change even if the time of day stands still.
+            let now = self.context.estimate_cluster_time();
+            let is_unchanged = entry.is_some_and(|entry| entry.end_time == Some(now));
+            let end_time = Some(now + Duration::from_nanos(is_unchanged.into()));
             // The first owner may still have the name, so it keeps its index and its `end_time`.
             owners.retain(|owner| owner.repository != catalog_id);
-            owners.push(ReceiptOwner { repository: catalog_id.clone(), end_time: Some(now) });
+            owners.push(ReceiptOwner { repository: catalog_id.clone(), end_time });
             if self.swap_owners(credential, name, expected, &mut owners).await? {
                 return Ok(());
             }
@@ -238,14 +257,10 @@ impl Repositories {
         owners: &[ReceiptOwner],
         write: &KeyedWrite,
     ) -> Result<Option<FormerAttempt>> {
-        let (now, name_hash) = (self.context.estimate_cluster_time(), hash_repository_name(name));
-        let owners = owners.iter().filter(|owner| owner.may_have_receipts(now));
-        let results = try_join_all(owners.map(|owner| self.search_owner(&owner.repository, write))).await?;
-        let is_valid = |receipt: &&Receipt| {
-            receipt.digest == write.digest
-                && receipt.name_hash.is_none_or(|hash| hash == name_hash)
-                && now < receipt.time + SEARCH_DURATION
-        };
+        let name_hash = hash_repository_name(name);
+        let results =
+            try_join_all(owners.iter().map(|owner| self.search_owner(&owner.repository, write))).await?;
+        let is_valid = |receipt: &&Receipt| receipt.name_hash.is_none_or(|hash| hash == name_hash);
         let receipt = results.iter().flat_map(|(receipts, _)| receipts).find(is_valid);
         let has_rejection = results.iter().any(|(_, has_rejection)| *has_rejection);
         Ok(receipt
@@ -254,7 +269,7 @@ impl Repositories {
             .or(has_rejection.then_some(FormerAttempt::Rejected)))
     }
 
-    /// Returns receipts that include those of `write` in `repository`, and whether that has a rejection of `write`.
+    /// Returns the receipts of `write` in `repository`, and whether that has a rejection of `write`.
     async fn search_owner(
         self: &Arc<Self>,
         repository: &RepositoryId,
@@ -267,18 +282,82 @@ impl Repositories {
         }
         // The voters may not have applied the last commit, which only a read of the register is certain to return.
         let register_name = write.build_register_name();
-        let mut receipts =
-            decode_receipts(read_register(register_name.clone()).await?.map(Value::Data).as_ref())?;
+        let bytes = read_register(register_name.clone()).await?;
+        let mut receipts = decode_receipts(bytes.clone().map(Value::Data).as_ref())?;
+        let read = ReadRegister { repository: repository.clone(), name: register_name.clone() };
         let request =
             SearchFormerOwner { repository: repository.clone(), register_name, digest: write.digest };
-        let responses: Vec<_> =
-            self.call_all_voters(repository.group, request).take(QUORUM_SIZE).collect().await;
-        if responses.len() < QUORUM_SIZE {
-            let cause =
-                format!("fewer than {QUORUM_SIZE} replicas searched an earlier repository of the name");
-            return Err(self.context.build_no_quorum_error(cause));
-        }
+        let responses = self
+            .call_majority(repository.group, request, "searched an earlier repository of the name")
+            .await?;
         receipts.extend(responses.iter().flat_map(|(receipts, _)| receipts));
+        receipts.retain(|receipt| receipt.digest == write.digest);
+        // No sweep deletes the receipts of an idle repository. The dates can only delay their expiry.
+        let now = self.context.estimate_cluster_time();
+        if let Some(bytes) = bytes.filter(|_| !receipts.is_empty())
+            && receipts.iter().all(|receipt| receipt.time + SEARCH_DURATION <= now)
+            && self.is_register_expired(read, bytes).await
+        {
+            receipts.clear();
+        }
         Ok((receipts, responses.iter().any(|(_, has_mark)| *has_mark)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use refquorum_types::ObjectFormat;
+
+    use super::*;
+    use crate::RepositorySettings;
+    use crate::retention::tests::{set_replica_row_ages, wait_for_all_voters};
+    use crate::test_node::TestNode;
+
+    /// Deletes `repository`, and returns the next owner of its name after that has recorded itself.
+    async fn replace_repository(repository: &Repository) -> Repository {
+        let (repositories, name, credential) =
+            (&repository.repositories, repository.get_name(), Credential::for_node());
+        repositories.delete_repository(credential, name).await.unwrap();
+        let default_branch = RefName::from_trusted("refs/heads/main");
+        let settings = RepositorySettings { default_branch, object_format: ObjectFormat::Sha1 };
+        repositories.create_repository(credential, name, settings).await.unwrap();
+        let successor = repositories.open_repository(name, 0).await.unwrap();
+        successor.record_receipt_owner(credential).await.unwrap();
+        successor
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn delayed_attempt_does_not_end_a_later_owner() {
+        let nodes = TestNode::start_cluster().await;
+        let repository = &TestNode::create_repository(&nodes).await[0];
+        repository.confirm_root().await.unwrap();
+        let successor = replace_repository(repository).await;
+        let error = repository.record_receipt_owner(Credential::for_node()).await.err();
+        assert!(matches!(error, Some(Error::Moved)), "error={error:?}");
+        let owners = repository.repositories.read_owners(repository.get_name()).await.unwrap().1;
+        assert_eq!(
+            Vec::from_iter(owners.iter().map(|owner| (&owner.repository, owner.end_time))),
+            [(successor.get_id(), None)]
+        );
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn drops_an_overdue_owner_once_three_replicas_have_observed_the_age_of_the_list() {
+        let nodes = TestNode::start_cluster().await;
+        let replicas = TestNode::create_repository(&nodes).await;
+        wait_for_all_voters(&replicas).await;
+        let (repositories, name, credential) =
+            (&replicas[0].repositories, replicas[0].get_name(), Credential::for_node());
+        replicas[0].record_receipt_owner(credential).await.unwrap();
+        replace_repository(&replicas[0]).await;
+        let (expected, mut owners) = repositories.read_owners(name).await.unwrap();
+        owners[1].end_time = Some(SystemTime::UNIX_EPOCH);
+        assert!(repositories.swap_owners(credential, name, expected, &mut owners).await.unwrap());
+        let read = repositories.build_owners_read(name).unwrap();
+        for (replica, expected_count) in replicas.iter().zip([2, 2, 1]) {
+            replica.repositories.replicas.read_register(read.clone()).await.unwrap();
+            set_replica_row_ages(&replica.repositories.context, &read.repository, SEARCH_DURATION).await;
+            assert_eq!(repositories.read_owners(name).await.unwrap().1.len(), expected_count);
+        }
     }
 }

@@ -13,6 +13,8 @@ use crate::encoding::decode_value;
 
 /// No ref is in this directory, because a component of a ref name cannot start with a period.
 pub(crate) const RECEIPT_PREFIX: &str = "refs/.receipts/";
+/// A register beside a catalog entry that lists the repositories with the receipts of its name. Needs cluster version 8.
+pub(crate) const OWNERS_NAME: &str = "receipt-owners";
 pub(crate) const MAX_RECEIPTS_PER_REF: usize = 32;
 pub(crate) const RECEIPT_RETENTION: Duration = Duration::from_hours(24);
 const UNKEYED_LANDING_RETENTION: Duration = Duration::from_mins(10);

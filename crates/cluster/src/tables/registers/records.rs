@@ -131,27 +131,30 @@ pub(crate) fn read_stored_seat_copy(storage: &Storage, repository: &RepositoryId
     Ok(SeatCopy { registers, votes: state.votes, divergence: state.divergence })
 }
 
-/// Lists repositories of `group`, each with a digest of what [`read_stored_seat_copy`] would return, or `None` if
-/// that is empty.
+/// Lists repositories of `group`, each with a digest of what [`read_stored_seat_copy`] would return and of the
+/// keys with `hashed_prefix`, or `None` if it has neither. Without such keys, the digest is that of release 0.7.0.
 pub(crate) fn list_seat_digests(
     storage: &Storage,
     group: GroupId,
     start_after: Option<&RepositoryId>,
     limit: usize,
+    hashed_prefix: &[u8],
 ) -> io::Result<Vec<(RepositoryId, Option<u128>)>> {
     let key_prefixes: [&[u8]; 2] = [&[STATE_PREFIX, DIVERGENCE_TAG], &[STATE_PREFIX, VOTE_TAG]];
-    let digests = storage.summarize_repositories(group, start_after, limit, &key_prefixes)?.into_iter().map(
-        |summary| {
-            let state = (summary.entries, summary.digest.unwrap_or(0));
+    let digests = storage
+        .summarize_repositories(group, start_after, limit, &key_prefixes, Some(hashed_prefix))?
+        .into_iter()
+        .map(|summary| {
+            let state = (summary.entries, summary.digest.unwrap_or(0) ^ summary.key_hash);
             (summary.repository, (state != Default::default()).then(|| xxh3_128(&encode_value(&state))))
-        },
-    );
+        });
     Ok(digests.collect())
 }
 
 /// Lists the repositories of `group` that have a stored vote.
 pub(crate) fn list_voted_repositories(storage: &Storage, group: GroupId) -> io::Result<Vec<RepositoryId>> {
-    let summaries = storage.summarize_repositories(group, None, usize::MAX, &[&[STATE_PREFIX, VOTE_TAG]])?;
+    let summaries =
+        storage.summarize_repositories(group, None, usize::MAX, &[&[STATE_PREFIX, VOTE_TAG]], None)?;
     Ok(summaries
         .into_iter()
         .filter(|summary| !summary.entries.is_empty())
