@@ -82,6 +82,10 @@ Turning the first into a rejection would bring B45 back. That the CI failure was
 A later failure, in one of eight runs of a dev build, had another symptom: a contended push through the far node exceeded the `request_timeout` of 1.5 s, directly after the restart.
 The load average rose to 190 on 32 cores during that run. The cause is unproven: 14 runs from before the fixes of B492 to B510 passed, but at lower loads.
 
+After the fix of B454, one unkeyed ref transaction got 503 after 1.9 s outside an outage, at a load average above 40. That fix adds no step to an unkeyed transaction.
+Dev builds with and without it then passed six simultaneous runs each, at load averages of 78 to 148. In six clusters of each, the slowest of over 3,000 contended updates
+took 1.26 s with the fix and 1.49 s without it, and the 99th percentiles were 0.54 s and 0.71 s. Both builds thus come close to the `request_timeout` on an overloaded machine. The cause of that failure is unproven.
+
 ## `leaves_no_process_and_reopens_with_its_data_ports_and_token`
 
 - **Symptom:** Once, beside many other clusters, the reopening failed with "Address already in use".
