@@ -88,10 +88,24 @@ fn key_field_has_a_former_result_only_under_the_name_of_its_commit() {
     assert_eq!(send_commit(&remote, "first").expect_status(200).text, expected);
     assert_eq!(send_commit(&renamed, "first").expect_status(200).text, expected);
     send_commit(&renamed, "second").expect_status(201);
-    remote.call_api(EAST_1, "PUT", "", &json!({})).expect_status(201);
-    assert_eq!(send_commit(&remote, "first").expect_status(200).text, expected);
-    assert!(remote.list_refs(EAST_1).is_empty());
-    send_commit(&remote, "second").expect_status(201);
+    send_commit(&remote, "second").expect_status(404);
+}
+
+/// B1040
+#[test]
+fn later_repository_executes_an_equal_commit_with_the_key_field_or_its_own_token() {
+    let cluster = TestCluster::get_shared();
+    let (remote, mut field_commit) = (cluster.create_remote(), build_file_commit(MAIN, None, "file"));
+    field_commit["idempotency_key"] = "seed".into();
+    for _ in 0..2 {
+        let agent = remote.issue_token(&[BRANCH], 600);
+        remote.call_api(WEST_1, "POST", "/commits", &field_commit).expect_status(201);
+        send_keyed(&agent, WEST_1, "seed", "POST", "/commits", &build_file_commit(BRANCH, None, "file"))
+            .expect_status(201);
+        assert_eq!(Vec::from_iter(remote.list_refs(EAST_1).into_keys()), [MAIN, BRANCH]);
+        purge_repository(&remote);
+        remote.call_api(EAST_1, "PUT", "", &json!({})).expect_status(201);
+    }
 }
 
 #[test]

@@ -146,6 +146,8 @@ impl Repository {
             None if is_full => {
                 Ok(self.find_archived_receipt(digest).await?.filter(|receipt| receipt.is_valid_for(name)))
             }
+            // A purge since that read has removed the register.
+            None => self.check_name(&registers).map(|_| None),
             receipt => Ok(receipt),
         }
     }
@@ -252,6 +254,28 @@ mod tests {
     use super::*;
     use crate::test_node::{TestNode, push_blob_to_ref};
     use crate::{Credential, RepositorySettings};
+
+    /// B1049
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn reports_no_absent_receipt_after_a_purge() {
+        let nodes = TestNode::start_cluster().await;
+        let repository = &TestNode::create_repository(&nodes).await[0];
+        let (name, digest) = (RefName::from_trusted("refs/heads/a"), RequestDigest::from_bytes(b""));
+        let updates = [RefUpdate { name: name.clone(), old_oid: None, new_oid: None }];
+        repository
+            .update_refs_once(&TestNode::build_writer(), &updates, None, digest)
+            .await
+            .unwrap()
+            .unwrap();
+        assert!(repository.find_any_receipt(&name, digest).await.unwrap().is_some());
+        let (repositories, credential) = (&repository.repositories, Credential::for_node());
+        repositories
+            .purge_repositories(credential, repository.get_name(), crate::PurgeScope::All)
+            .await
+            .unwrap();
+        let result = repository.find_any_receipt(&name, digest).await;
+        assert!(matches!(result, Err(crate::Error::Moved)), "result={result:?}");
+    }
 
     /// Returns false for a duplicate.
     fn add_receipt(registers: &mut BTreeMap<RefName, Value>, name: &str, request: usize, hours: u64) -> bool {

@@ -29,6 +29,8 @@ pub struct KeyedWrite {
     /// The first ref of a transaction, the ref of a commit, or the target of a merge.
     pub ref_name: RefName,
     pub is_landing: bool,
+    /// An equal request to an earlier repository of the name was another write.
+    pub ignores_former_owners: bool,
 }
 
 impl KeyedWrite {
@@ -182,7 +184,12 @@ mod tests {
         let stale_oid = repository.get_object_format().to_hash_kind().null();
         for (old_oid, expected) in [(Some(stale_oid), false), (None, true)] {
             let (version, update) = (get_version(), RefUpdate { name: name.clone(), old_oid, new_oid: None });
-            let write = KeyedWrite { digest, ref_name: name.clone(), is_landing: false };
+            let write = KeyedWrite {
+                digest,
+                ref_name: name.clone(),
+                is_landing: false,
+                ignores_former_owners: false,
+            };
             assert_eq!(repository.finalize_rejection(&write, &[update]).await.unwrap(), None);
             assert_eq!(get_version() > version, expected, "old_oid={old_oid:?}");
             assert!(repository.find_rejected_keys(vec![digest]).await.unwrap().contains(&digest));
@@ -194,7 +201,7 @@ mod tests {
         let nodes = TestNode::start_cluster().await;
         let repository = &TestNode::create_repository(&nodes).await[0];
         let (ref_name, digest) = (RefName::from_trusted("refs/heads/a"), RequestDigest::from_bytes(b""));
-        let write = KeyedWrite { digest, ref_name, is_landing: true };
+        let write = KeyedWrite { digest, ref_name, is_landing: true, ignores_former_owners: false };
         let name = write.build_register_name();
         let version = repository.handle.get_registers().get_version(name.as_str());
         let check = KeyCheck { digests: vec![digest], searched_register: Some((name.clone(), version)) };
@@ -224,7 +231,7 @@ mod tests {
         let result =
             repository.update_refs_once(&TestNode::build_writer(), &updates, None, digest).await.unwrap();
         assert!(matches!(result, Err((_, RefError::TooManyRefs { .. }))), "result={result:?}");
-        let write = KeyedWrite { digest, ref_name, is_landing: false };
+        let write = KeyedWrite { digest, ref_name, is_landing: false, ignores_former_owners: false };
         assert_eq!(repository.finalize_rejection(&write, &[]).await.unwrap(), None);
     }
 }

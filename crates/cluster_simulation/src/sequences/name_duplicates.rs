@@ -88,8 +88,12 @@ async fn execute_attempt(
     let (repositories, credential) = (&cluster.repositories, Credential::for_node());
     let ref_name = RefName::from_trusted(&format!("refs/duplicates/{index}"));
     let updates = [RefUpdate { name: ref_name.clone(), old_oid: None, new_oid: None }];
-    let write =
-        KeyedWrite { digest: RequestDigest::from_bytes(&index.to_le_bytes()), ref_name, is_landing: false };
+    let write = KeyedWrite {
+        digest: RequestDigest::from_bytes(&index.to_le_bytes()),
+        ref_name,
+        is_landing: false,
+        ignores_former_owners: false,
+    };
     let receipt = match repositories.open_repository(name, 0).await {
         Err(Error::RepositoryNotFound(_)) => {
             repositories.finalize_missing_repository(name, &write, Some(credential.into())).await?

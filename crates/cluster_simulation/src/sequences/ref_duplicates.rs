@@ -38,7 +38,12 @@ async fn execute_attempt(
     let (writer, digest) =
         (Writer::new(Credential::for_node(), None), RequestDigest::from_bytes(&index.to_le_bytes()));
     let repository = cluster.repositories.open_repository(&name, 0).await?;
-    let write = KeyedWrite { digest, ref_name: updates[0].name.clone(), is_landing: false };
+    let write = KeyedWrite {
+        digest,
+        ref_name: updates[0].name.clone(),
+        is_landing: false,
+        ignores_former_owners: false,
+    };
     Ok(repository.update_refs_once(&writer, &updates, None, digest).await?.is_ok()
         || repository.finalize_rejection(&write, &updates).await?.is_some())
 }
@@ -51,7 +56,8 @@ async fn execute_merge(
     oid: ObjectId,
 ) -> refquorum_cluster::Result<bool> {
     let (target, digest) = (build_target(index), RequestDigest::from_bytes(&index.to_le_bytes()));
-    let write = KeyedWrite { digest, ref_name: target.clone(), is_landing: true };
+    let write =
+        KeyedWrite { digest, ref_name: target.clone(), is_landing: true, ignores_former_owners: false };
     let change = Change { source: oid, method: LandingMethod::Rebase, message: None, is_dry_run: false };
     let request = LandingRequest { target, change, old_oid: None, key_digest: Some(digest) };
     let (repository, writer) =

@@ -13,8 +13,12 @@ const COPIED_NAMES: [&str; 3] = ["east-1", "east-2", "west-1"];
 
 fn build_write() -> (KeyedWrite, RefUpdate) {
     let name = RefName::from_trusted("refs/duplicates/rejected");
-    let write =
-        KeyedWrite { digest: RequestDigest::from_bytes(b""), ref_name: name.clone(), is_landing: false };
+    let write = KeyedWrite {
+        digest: RequestDigest::from_bytes(b""),
+        ref_name: name.clone(),
+        is_landing: false,
+        ignores_former_owners: false,
+    };
     (write, RefUpdate { name, old_oid: None, new_oid: None })
 }
 

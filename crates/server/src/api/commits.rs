@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::json_object::JsonObject;
-use super::keyed_writes::{KeyedResult, confirm_repetition, run_keyed_write};
+use super::keyed_writes::{KeyedResult, build_write, confirm_repetition, run_keyed_write};
 use super::refs::{apply_transaction, apply_transaction_once};
 use super::revisions::{pin_all_objects, pin_object};
 use super::{parse_oid_field, parse_ref_name, quote_input};
@@ -221,7 +221,7 @@ pub(super) async fn parse_request(
             &serde_json::to_vec(&request).expect("a request has only string keys"),
         ));
     }
-    let write = digest.map(|digest| KeyedWrite { digest, ref_name: name.clone(), is_landing: false });
+    let write = digest.map(|digest| build_write(call, digest, &name, request.idempotency_key.is_some()));
     Ok((request, name, write))
 }
 

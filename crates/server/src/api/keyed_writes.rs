@@ -2,9 +2,9 @@
 
 use http::StatusCode;
 use refquorum_cluster::{
-    CatalogRequest, FormerAttempt, KeyedWrite, Receipt, RefError, RefUpdate, Repository,
+    CatalogRequest, FormerAttempt, KeyedWrite, Receipt, RefError, RefUpdate, Repository, RequestDigest,
 };
-use refquorum_types::RepositoryName;
+use refquorum_types::{RefName, RepositoryName};
 
 use super::{commits, merges, refs};
 use crate::audit_log::{NoEffect, annotate_request};
@@ -17,6 +17,17 @@ pub(super) enum KeyedResult<T> {
     Executed(T),
     /// Another attempt has committed.
     Repeated(Receipt),
+}
+
+/// Identifies a ref transaction or a commit. The field `idempotency_key` belongs to one repository, like a token for one.
+pub(super) fn build_write(
+    call: &Call<'_>,
+    digest: RequestDigest,
+    ref_name: &RefName,
+    has_key_field: bool,
+) -> KeyedWrite {
+    let ignores_former_owners = has_key_field || call.claims.get_repository_name().is_some();
+    KeyedWrite { digest, ref_name: ref_name.clone(), is_landing: false, ignores_former_owners }
 }
 
 /// Runs `attempt` unless an earlier owner of the name has decided `write`, and makes a rejection final. The token must
@@ -80,11 +91,8 @@ pub(crate) async fn find_former_result(
         // The request has no key, or it is malformed or forbidden in every repository.
         _ => return Ok(None),
     };
-    // A token for one repository is valid in no later one, and must not fill the receipts of the name.
-    let request = call
-        .claims
-        .get_repository_name()
-        .is_none()
+    // No later repository would search for that rejection.
+    let request = (!write.ignores_former_owners)
         .then(|| CatalogRequest { ignores_receipt_limit: call.claims.is_admin(), ..call.credential.into() });
     let repositories = &call.server.cluster.repositories;
     let Some(receipt) = repositories.finalize_missing_repository(name, &write, request).await? else {

@@ -7,7 +7,7 @@ use refquorum_types::{ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::keyed_writes::{KeyedResult, run_keyed_write};
+use super::keyed_writes::{KeyedResult, build_write, run_keyed_write};
 use super::{parse_oid_field, parse_ref_name};
 use crate::audit_log::{NoEffect, annotate_request};
 use crate::call::Call;
@@ -117,7 +117,7 @@ pub(crate) fn convert_result(
 ))]
 pub(crate) async fn create_merge(call: &Call<'_>, repository: &Repository) -> Result<Response> {
     call.confirm_header_version(repository).await?;
-    let ParsedMerge { request, target, is_dry_run, key_digest } = parse_request(call).await?;
+    let ParsedMerge { request, target, is_dry_run, key_digest, write } = parse_request(call).await?;
     let parse_field = |field, value| parse_oid_field(repository.get_object_format(), field, value);
     let source = parse_field("source_oid", Some(&request.source_oid))?.expect("the value is present");
     let old_oid = parse_field("old_oid", request.old_oid.as_deref())?;
@@ -133,7 +133,7 @@ pub(crate) async fn create_merge(call: &Call<'_>, repository: &Repository) -> Re
         let result = landings.land_change(repository, call.build_writer(), request, None, lost_nodes).await?;
         convert_result(&target, result).map(KeyedResult::Executed)
     };
-    let result = match build_keyed_write(&target, is_dry_run, key_digest) {
+    let result = match write {
         Some(write) => run_keyed_write(call, repository, &write, &[], attempt).await?,
         None => attempt.await?,
     };
@@ -158,6 +158,7 @@ struct ParsedMerge {
     target: RefName,
     is_dry_run: bool,
     key_digest: Option<RequestDigest>,
+    write: Option<KeyedWrite>,
 }
 
 /// Fails unless the token permits the request.
@@ -178,23 +179,14 @@ async fn parse_request(call: &Call<'_>) -> Result<ParsedMerge> {
             &serde_json::to_vec(&request).expect("a request has only string keys"),
         ));
     }
-    Ok(ParsedMerge { request, target, is_dry_run, key_digest })
-}
-
-/// The rejection of a dry run does not bind the merge that has the same key.
-fn build_keyed_write(
-    target: &RefName,
-    is_dry_run: bool,
-    digest: Option<RequestDigest>,
-) -> Option<KeyedWrite> {
-    digest.filter(|_| !is_dry_run).map(|digest| KeyedWrite {
-        digest,
-        ref_name: target.clone(),
+    // The rejection of a dry run does not bind the merge that has the same key.
+    let write = key_digest.filter(|_| !is_dry_run).map(|digest| KeyedWrite {
         is_landing: true,
-    })
+        ..build_write(call, digest, &target, request.idempotency_key.is_some())
+    });
+    Ok(ParsedMerge { request, target, is_dry_run, key_digest, write })
 }
 
 pub(super) async fn identify_merge(call: &Call<'_>) -> Result<Option<KeyedWrite>> {
-    let ParsedMerge { target, is_dry_run, key_digest, .. } = parse_request(call).await?;
-    Ok(build_keyed_write(&target, is_dry_run, key_digest))
+    Ok(parse_request(call).await?.write)
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::json_object::JsonObject;
-use super::keyed_writes::{KeyedResult, run_keyed_write};
+use super::keyed_writes::{KeyedResult, build_write, run_keyed_write};
 use super::{parse_oid_field, parse_ref_name};
 use crate::audit_log::annotate_request;
 use crate::call::{Call, decode_component};
@@ -208,7 +208,7 @@ pub(crate) async fn update_refs(call: &Call<'_>, repository: &Repository) -> Res
     match call.compute_digest().await? {
         None => apply_transaction(call, repository, &updates, None).await?,
         Some(digest) => {
-            let write = KeyedWrite { digest, ref_name: updates[0].name.clone(), is_landing: false };
+            let write = build_write(call, digest, &updates[0].name, false);
             let attempt = apply_transaction_once(call, repository, &updates, None, digest);
             run_keyed_write(call, repository, &write, &updates, attempt).await?;
         }
@@ -226,9 +226,7 @@ pub(super) async fn identify_transaction(call: &Call<'_>) -> Result<Option<(Keye
     };
     let parse_names = move || request.updates.iter().map(parse_name).collect::<Result<Vec<_>>>();
     let names = call.server.blocking_tasks.run_sized_task(call.body.len(), parse_names).await?;
-    Ok(names
-        .first()
-        .map(|name| (KeyedWrite { digest, ref_name: name.clone(), is_landing: false }, names.len())))
+    Ok(names.first().map(|name| (build_write(call, digest, name, false), names.len())))
 }
 
 pub(crate) fn build_transaction_response(updated_ref_count: usize) -> Response {

@@ -111,7 +111,7 @@ impl Repository {
                 owners
             }
         };
-        if owners.is_empty() {
+        if owners.is_empty() || write.ignores_former_owners {
             return Ok(None);
         }
         Box::pin(repositories.search_owners(self.get_name(), &owners, write)).await
