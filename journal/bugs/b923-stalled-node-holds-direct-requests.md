@@ -10,5 +10,6 @@
   `--objects` leaves a silent node after 10 minutes, and doubles that for each repetition.
 - **Rejected option, not built:** A fallible wait in each caller misses the blocking tasks and the stalled reads, and every new caller.
 - **Cost:** One timer for each request that waits. A write that needs no local sync gets 504 too if it runs during 10 s of a stall. An audit of over 10 minutes starts again.
+  Through a stalled node, `repo gc`, an audit and `cluster load` concern the replica that serves them. Only the last names it.
 - **Limits:** The write of an upload to its spool file and a response that has begun are not ended.
 - **Tests:** `node_health::stalled_node_passes_its_requests_to_other_replicas` and `request_that_waits_for_the_local_disk_is_refused`. The timeouts of pushes and of `--objects` have none.
