@@ -44,3 +44,16 @@ Both loads again, three alternating runs. No answer was wrong, and no push or re
 | Cores of the nodes | 6.25, 6.41, 6.61 | 6.50, 6.64, 6.67 |
 | Changes landed per second | 2,002, 1,993, 1,981 | 1,492, 1,973, 1,373 |
 | Refused landings | 0, 0, 0 | 9%, 0, 15% |
+
+## With the fixes of stalls, exports and recoveries
+
+Both loads again, three alternating runs. No push was refused, and no landing had a wrong answer.
+
+| measure | 57290089 | fd411878 |
+| --- | --- | --- |
+| Whole push median, east, ms | 5.38, 5.47, 5.73 | 5.98, 6.05, 5.98 |
+| Whole push p99, east | 7.49, 7.39, 8.03 | 8.38, 8.83, 8.45 |
+| Whole push p99, far | 56.1, 55.6, 55.8 | 56.1, 56.3, 56.6 |
+| Ref lookup p99, east | 4.00, 3.89, 4.08 | 4.25, 4.29, 4.16 |
+| Changes landed per second | 2,008, 1,966, 2,004 | 1,360, 1,425, 1,342 |
+| Refused landings | 0, 0, 0 | 17%, 13%, 17% |
