@@ -257,6 +257,20 @@ fn stalled_node_passes_its_requests_to_other_replicas() {
     cluster.call_api(WEST_2, "POST", "cluster/nodes/far-1/activate", &json!({})).expect_status(200);
 }
 
+/// B1007.
+#[test]
+fn verification_fails_beside_a_stalled_disk() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let remote = cluster.create_remote();
+    remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "first"));
+    let _node = stall_disk(&cluster, WEST_2, EAST_1);
+    let output = cluster.create_admin_command(&format!("repo verify {}", remote.name)).output().unwrap();
+    let text = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success(), "{text}");
+    assert_contains(&text, "degraded");
+    assert_contains(&text, WEST_2);
+}
+
 /// B923. All disks stall, so no other replica can serve the request.
 #[test]
 fn request_that_waits_for_the_local_disk_is_refused() {

@@ -39,6 +39,10 @@ impl Rpc for InspectReplica {
     type Response = (ReplicaState, u128);
 
     async fn execute(self, repositories: &Arc<Repositories>, _caller: NodeId) -> RpcResult<Self::Response> {
+        // The refs in memory include commits that the log has not synced, and the replica acknowledges none.
+        if repositories.context.has_reported_stall() {
+            return Err("the node has a stalled disk".into());
+        }
         let is_voting = repositories.context.membership.get_voting_seats(&self.0).is_some()
             && !repositories.context.incomplete_replicas.contains_replica(&self.0);
         Ok((
