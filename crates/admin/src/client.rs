@@ -1,6 +1,7 @@
 //! Calls the JSON API, and repeats a request on the next URL when that is safe.
 
 mod idempotency;
+mod liveness;
 pub(crate) mod streaming;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -101,6 +102,8 @@ pub(crate) enum RequestError {
     Status { status: u16, code: String, message: String },
     #[error("request to {url} failed: {cause}")]
     Transport { url: String, cause: ureq::Error },
+    #[error("{url} does not answer /healthz, so the request was not sent")]
+    Unresponsive { url: String },
 }
 
 impl RequestError {
@@ -128,6 +131,7 @@ impl RequestError {
         match self {
             Self::Status { status, .. } => matches!(status, 429 | 503),
             Self::Transport { cause, .. } => refquorum_client::is_connect_error(cause),
+            Self::Unresponsive { .. } => true,
         }
     }
 }
@@ -228,6 +232,7 @@ impl Client {
     }
 
     /// Sends one request to `{url}/api/v1/{path}`. `Value::Null` stands for an empty body in both directions.
+    /// Without a `timeout`, it waits as long as the node answers `/healthz`.
     pub fn send_request<T: DeserializeOwned>(
         &self,
         url: &str,
@@ -258,7 +263,10 @@ impl Client {
             request = request
                 .header(SIGNATURE_HEADER, keys.sign_request(&format!("/api/v1/{path}"), body.as_bytes()));
         }
-        let body = self.exchange_bytes(url, request, body, timeout)?;
+        let body = match timeout {
+            Some(_) => self.exchange_bytes(url, request, body, timeout)?,
+            None => self.exchange_while_responsive(url, request, body, liveness::PROBE_INTERVAL)?,
+        };
         serde_json::from_slice(if body.is_empty() { b"null" } else { &body })
             .with_context(|| format!("invalid response from {url} to {method} {path}"))
     }

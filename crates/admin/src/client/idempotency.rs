@@ -7,6 +7,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use ureq::http::{Method, Request};
 
+use super::liveness::PROBE_INTERVAL;
 use super::{Client, REQUEST_TIMEOUT, RequestError};
 
 /// Under an earlier cluster version, a node rejects the header, or ignores it if it runs release 0.6.0.
@@ -63,6 +64,10 @@ impl Client {
         body: &Value,
         timeout: Option<Duration>,
     ) -> Result<T> {
+        if timeout.is_none() {
+            // The read of the cluster version would wait for a paused node for `REQUEST_TIMEOUT`.
+            self.run_with_failover(is_retryable, |url| self.check_responsiveness(url, PROBE_INTERVAL))?;
+        }
         if !self.accepts_idempotency_keys()? {
             return self.call_api_with_timeout(method, path, body, timeout);
         }
