@@ -48,8 +48,8 @@ pub(crate) struct Admission {
     pub growth: GrowthCounter,
     /// The last register of receipts that an update has checked for expiry.
     pub sweep_cursor: Mutex<Option<RefName>>,
-    /// Held by the one large update that this node coordinates.
-    pub large_update: tokio::sync::Mutex<()>,
+    /// Held by the one large update that this node coordinates. Its value is `Lock::no_majority_time`.
+    pub large_update: tokio::sync::Mutex<Option<tokio::time::Instant>>,
     /// One permit for each blocking thread that may validate a pack of this repository that needs little memory.
     pub validation_threads: Arc<Semaphore>,
     /// One permit for each batch of landings whose build may need more memory, on any branch of this repository.

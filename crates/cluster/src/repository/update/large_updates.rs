@@ -59,7 +59,8 @@ pub(super) struct UpdatePermit<'a> {
 struct Lock<'a> {
     repository: &'a ConfirmedRepository,
     nonce: Value,
-    _local_guard: MutexGuard<'a, ()>,
+    /// The time at which the previous holder of the guard reached [`MAX_NO_MAJORITY_POLL_COUNT`], if it did.
+    no_majority_time: MutexGuard<'a, Option<Instant>>,
 }
 
 impl UpdatePermit<'_> {
@@ -84,10 +85,13 @@ impl Lock<'_> {
         peer_count + 1 >= QUORUM_SIZE && !self.repository.has_left_seat() && handle.get_divergence().is_none()
     }
 
-    async fn write_nonce(&self) -> Result<()> {
+    /// `queue_time` is the time at which the update began to wait for the earlier ones of this node.
+    async fn write_nonce(&mut self, queue_time: Instant) -> Result<()> {
         let Repository { repositories, handle, .. } = &**self.repository;
         let mut has_contention = false;
-        let mut no_majority_poll_count = 0;
+        // The polls of the previous update also count for one that was queued behind it.
+        let has_waited = self.no_majority_time.take().is_some_and(|time| time >= queue_time);
+        let mut no_majority_poll_count = if has_waited { MAX_NO_MAJORITY_POLL_COUNT } else { 0 };
         loop {
             let snapshot = self.repository.take_snapshot()?;
             let expected = snapshot.get_registers().get_value(LOCK_NAME.as_str()).cloned();
@@ -116,6 +120,7 @@ impl Lock<'_> {
             }
             no_majority_poll_count = if self.can_reach_majority() { 0 } else { no_majority_poll_count + 1 };
             if no_majority_poll_count >= MAX_NO_MAJORITY_POLL_COUNT {
+                *self.no_majority_time = Some(Instant::now());
                 return Err(self.repository.build_refusal());
             }
             tokio::time::sleep(LOCK_POLL_INTERVAL).await;
@@ -223,13 +228,14 @@ impl ConfirmedRepository {
         }
         let admission = &self.handle.admission;
         let acquire_lock = async {
-            let _local_guard = admission.large_update.lock().await;
+            let queue_time = Instant::now();
+            let no_majority_time = admission.large_update.lock().await;
             let permit =
                 acquire_size(&self.repositories.large_update_bytes, size.min(MAX_LARGE_SIZE_IN_FLIGHT)).await;
             let nonce = [self.repositories.context.environment.generate_random(), growth as u64];
             let nonce = Value::Data(nonce.map(u64::to_le_bytes).concat().into());
-            let lock = Lock { repository: self, nonce, _local_guard };
-            lock.write_nonce().await?;
+            let mut lock = Lock { repository: self, nonce, no_majority_time };
+            lock.write_nonce(queue_time).await?;
             self.repositories.observed_locks.0.lock().remove(&self.handle.id);
             if growth > 0 {
                 // The lock orders this update after the large ones only.
@@ -292,5 +298,26 @@ mod tests {
             error = prevent_lock_expiry => error,
         };
         assert!(matches!(error, Some(Error::NoQuorum(_))), "error={error:?}");
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn refuses_queued_updates_together_after_the_loss_of_the_majority() {
+        let nodes = TestNode::start_cluster().await;
+        let repository = &TestNode::create_repository(&nodes).await[0]
+            .confirm_write(Credential::for_node())
+            .await
+            .unwrap();
+        write_foreign_lock(repository).await;
+        for node in &nodes[2..] {
+            node.cluster.context.transport.shutdown().await;
+        }
+        let wait_for_refusal = async || {
+            let error = repository.admit_update(MAX_SMALL_SIZE + 1, 0).await.err();
+            assert!(matches!(error, Some(Error::NoQuorum(_))), "error={error:?}");
+            Instant::now()
+        };
+        let (first_time, second_time) = tokio::join!(wait_for_refusal(), wait_for_refusal());
+        let delay = second_time.duration_since(first_time);
+        assert!(delay < LOCK_POLL_INTERVAL * MAX_NO_MAJORITY_POLL_COUNT / 2, "delay={delay:?}");
     }
 }
