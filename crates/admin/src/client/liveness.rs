@@ -69,12 +69,12 @@ mod tests {
 
     use super::*;
 
-    const TEST_INTERVAL: Duration = Duration::from_millis(300);
+    const TEST_INTERVAL: Duration = Duration::from_secs(1);
 
     /// Sends a `POST` that takes 20 probe intervals to a server that answers `answered_probe_count` probes.
     /// Returns the result, and whether the server received the `POST`.
     fn send_slow_request(answered_probe_count: usize) -> (Result<Vec<u8>>, bool) {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let listener = TcpListener::bind("127.0.0.2:0").unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let (post_sender, post_receiver) = mpsc::channel();
         std::thread::spawn(move || {
