@@ -1,6 +1,6 @@
 //! Upgrades from an earlier cluster version. The ignored tests need release 0.6.0 or 0.7.0 in `REFQUORUM_TEST_RELEASED_BINARY`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
@@ -216,6 +216,12 @@ fn needs_every_replica(operation: &Operation, stopped_names: &[&str]) -> bool {
                 && transaction.reuses_objects
                 && transaction.pack_size > 0
                 && text.contains("the replicas that may retain object")
+        }
+        // Only the earlier releases have this message. They do not call a replica that returns during the request (B1090).
+        (Request::CollectGarbage, Response::Unknown(text))
+            if text.contains("replicas have read all refs") =>
+        {
+            BTreeSet::from_iter(stopped_names).len() >= 3
         }
         (Request::PurgeRepository | Request::CollectGarbage, Response::Unknown(text)) => {
             (text.contains("are not erased from") || text.contains("can list its bundles"))

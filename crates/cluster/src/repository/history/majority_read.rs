@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
 use crate::replica_host::ReadOptions;
+use crate::replica_host::majority_read::call_nodes;
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::{Error, Repositories, Repository, Result};
 
@@ -47,15 +48,56 @@ impl Repository {
         let group = context.membership.get_voting_group(self.handle.id.group);
         let request =
             ReadDurably(self.handle.id.clone(), group.ok_or_else(Error::from_refused_update)?.epoch);
+        let list_peers = || context.list_responsive_replicas(self.handle.id.group).into_iter().collect();
+        let count_answers =
+            |peers, needed_count| call_nodes(repositories, peers, request.clone()).take(needed_count).count();
         let (own_result, peer_count) = tokio::join!(
             repositories.call_node(context.node_id, request.clone()),
-            repositories.call_voters(self.handle.id.group, request).take(QUORUM_SIZE - 1).count()
+            count_peer_answers(list_peers, count_answers)
         );
         let count = peer_count + usize::from(own_result.is_ok());
         if count < QUORUM_SIZE {
-            let cause = format!("{count} of the required {QUORUM_SIZE} replicas have read all refs");
+            let cause = format!("{count} of the required {QUORUM_SIZE} replicas have durably read all refs");
             return Err(context.build_no_quorum_error(cause));
         }
         Ok(())
+    }
+}
+
+/// Calls each peer once, until enough for a majority have answered. One that returns meanwhile replaces one that fails.
+async fn count_peer_answers<F: Future<Output = usize>>(
+    list_peers: impl Fn() -> Vec<NodeId>,
+    count_answers: impl Fn(Vec<NodeId>, usize) -> F,
+) -> usize {
+    let (mut called_peers, mut count) = (Vec::new(), 0);
+    loop {
+        let mut peers = list_peers();
+        peers.retain(|peer| !called_peers.contains(peer));
+        if count + 1 >= QUORUM_SIZE || peers.is_empty() {
+            return count;
+        }
+        called_peers.extend_from_slice(&peers);
+        count += count_answers(peers, QUORUM_SIZE - 1 - count).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use super::*;
+
+    /// B1090. Peer 2 fails during the first call, and peer 3 returns if it is in `later_peers`.
+    #[tokio::test]
+    async fn calls_a_peer_that_returns_while_another_fails() {
+        for (later_peers, expected) in [(vec![1, 3], 2), (vec![1], 1)] {
+            let responsive_peers = RefCell::new(vec![1, 2]);
+            let list_peers = || responsive_peers.borrow().iter().copied().map(NodeId).collect();
+            let count_answers = |peers: Vec<NodeId>, _| {
+                responsive_peers.replace(later_peers.clone());
+                std::future::ready(peers.iter().filter(|peer| later_peers.contains(&peer.0)).count())
+            };
+            assert_eq!(count_peer_answers(list_peers, count_answers).await, expected);
+        }
     }
 }
