@@ -71,6 +71,71 @@ impl EditFilter {
     }
 }
 
+/// The lines of an edit's old text around its first change. The first and the last one are unique in both of its texts.
+struct HunkContext {
+    first_line: Range<usize>,
+    last_line: Range<usize>,
+}
+
+/// Has the context of each edit that it has seen. Unlike [`EditFilter`], it distinguishes equal hunks by their positions.
+#[derive(Default)]
+pub(super) struct ContextFilter(HashMap<[ObjectId; 2], Option<HunkContext>>);
+
+impl ContextFilter {
+    /// Returns true if `version` lacks the first hunk of `edit`, because it has the old lines between the same unique lines.
+    pub fn has_old_context(
+        &mut self,
+        objects: &NewObjects<'_>,
+        version: Version,
+        [old, new]: [Version; 2],
+    ) -> Result<bool> {
+        let [Some((_, old)), Some((_, new)), Some((_, oid))] =
+            [old, new, version].map(|version| version.filter(is_regular_file))
+        else {
+            return Ok(false);
+        };
+        let context = match self.0.entry([old, new]) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(find_hunk_context(objects, [old, new])?),
+        };
+        let Some(HunkContext { first_line, last_line }) = context else { return Ok(false) };
+        let Some(text) = load_text(objects, &oid)? else { return Ok(false) };
+        let old_text = objects.load_data(&old, ObjectKind::Blob)?;
+        objects.budget.charge_cost(3 * text.len())?;
+        let count_matches = |range: Range<usize>| {
+            let offsets = memchr::memmem::find_iter(&text, &old_text[range]);
+            offsets.filter(|offset| *offset == 0 || text[offset - 1] == b'\n').take(2).count()
+        };
+        let ranges = [first_line.start..last_line.end, first_line.clone(), last_line.clone()];
+        Ok(ranges.into_iter().all(|range| count_matches(range) == 1))
+    }
+}
+
+fn find_hunk_context(objects: &NewObjects<'_>, [old, new]: [ObjectId; 2]) -> Result<Option<HunkContext>> {
+    objects.budget.charge_memory(2 * BYTES_PER_OID + size_of::<HunkContext>())?;
+    let (Some(old), Some(new)) = (load_text(objects, &old)?, load_text(objects, &new)?) else {
+        return Ok(None);
+    };
+    objects.budget.charge_cost(COST_PER_LINE * (split_lines(&old).count() + split_lines(&new).count()))?;
+    let mut counts_by_line = HashMap::<&[u8], [u32; 2]>::default();
+    for (side, text) in [&old, &new].into_iter().enumerate() {
+        split_lines(text).for_each(|line| counts_by_line.entry(line).or_default()[side] += 1);
+    }
+    let equal_count = split_lines(&old).zip(split_lines(&new)).take_while(|(old, new)| old == new).count();
+    let (mut first_line, mut offset) = (None, 0);
+    for (index, line) in split_lines(&old).enumerate() {
+        let range = offset..offset + line.len();
+        offset = range.end;
+        if counts_by_line[line] != [1, 1] || !line.ends_with(b"\n") {
+            continue;
+        } else if index >= equal_count {
+            return Ok(first_line.map(|first_line| HunkContext { first_line, last_line: range }));
+        }
+        first_line = Some(range);
+    }
+    Ok(None)
+}
+
 /// Has the result of [`hash_hunks`] for each later change that it has seen.
 #[derive(Default)]
 pub(super) struct UndoFilter(HashMap<[ObjectId; 2], Option<HashSet<u64>>>);

@@ -348,27 +348,29 @@ impl<'a> BatchBuilder<'a> {
                 [self.objects.find_root_tree(&parent)?, self.objects.find_root_tree(&self.tip)?, source.tree];
             let result = (self.check_merge_result(trees, merged_tree))
                 .and_then(|()| self.check_merged_files(commits, history, &copies, [base_tree, merged_tree]));
-            if !matches!(result, Err(MergeError::Conflict(_))) {
-                return result;
+            if !matches!(result, Ok(true) | Err(MergeError::Conflict(_))) {
+                return result.map(drop);
             }
-            // Only a rebase skips the new commits that have landed without a record.
+            // Only a rebase accounts for the new commits that have landed without a record.
             let (object_count, result) =
                 (self.objects.count_objects(), self.rebase_commits(commits, history));
             self.check_equal_trees([result?.1, merged_tree])?;
             self.objects.truncate_objects(object_count);
             return Ok(());
         }
-        self.check_merged_files(commits, history, &copies, [base_tree, merged_tree])
+        self.check_merged_files(commits, history, &copies, [base_tree, merged_tree]).map(drop)
     }
 
     /// The part of [`Self::check_landed_commits`] that compares single files. `copies` have the records of `commits`.
+    ///
+    /// Returns whether the branch may have made an edit of a commit that has no record.
     fn check_merged_files(
         &mut self,
         commits: &[CommitSummary],
         history: &mut SourceHistory,
         copies: &[ObjectId],
         [base_tree, merged_tree]: [ObjectId; 2],
-    ) -> MergeResult<()> {
+    ) -> MergeResult<bool> {
         let (source, mut steps) = (&commits[commits.len() - 1], self.list_source_steps(commits, history)?);
         let mut patches = Vec::from_iter(steps.iter().filter(|step| !step.has_landed).map(|step| step.patch));
         let (result, total_patch) =
@@ -381,15 +383,17 @@ impl<'a> BatchBuilder<'a> {
         }
         steps.iter_mut().for_each(|step| step.commit = source.oid);
         self.check_source_renames(history, &steps, result)?;
+        let is_commit_patch = patches.first() == Some(&total_patch);
         patches.insert(0, total_patch);
         patches.dedup();
-        let mut filter = UndoFilter::default();
-        for patch in patches {
+        let (mut filter, mut has_similar_commit) = (UndoFilter::default(), false);
+        for (index, patch) in patches.into_iter().enumerate() {
             let similar_commits = self.list_similar_commits(history, source.oid, patch)?;
+            has_similar_commit |= (index > 0 || is_commit_patch) && !similar_commits.is_empty();
             self.check_repeated_edits(history, (source.oid, patch), result, similar_commits)?;
             self.check_omitted_edits(&mut filter, patch, [base_tree, source.tree, merged_tree])?;
         }
-        Ok(())
+        Ok(has_similar_commit)
     }
 
     /// Returns the result of `build_tree`, and discards its objects.

@@ -730,3 +730,61 @@ fn repeats_a_deletion_that_a_merge_commit_has_taken_from_a_parent_with_a_directo
     let tip = land_change(&repository, tip, commit_deletion(source, "file"), Rebase).unwrap();
     assert_eq!(read_file(&repository, tip, "file"), None);
 }
+
+#[test]
+fn rejects_a_squash_of_a_continued_source_that_would_lose_the_revert_of_a_cherry_pick() {
+    let (repository, text) = (Repository::new(SHA1), build_numbered_text());
+    let (edited_text, refined_text) = (format!("debug\n{text}last\n"), format!("trace\n{text}last\n"));
+    let base = repository.commit_files(None, &[("file", &text)]).0;
+    let first = commit_file(&repository, base, "first", "text");
+    let tip =
+        land_change(&repository, commit_file(&repository, base, "other", "text"), first, Rebase).unwrap();
+    let [cherry_pick, edit] =
+        [tip, first].map(|parent| commit_file(&repository, parent, "file", &edited_text));
+    let [branch_revert, source_revert] =
+        [cherry_pick, edit].map(|parent| commit_file(&repository, parent, "file", &text));
+    let cases = [
+        (branch_revert, commit_file(&repository, edit, "file", &refined_text)),
+        (commit_file(&repository, cherry_pick, "file", &refined_text), source_revert),
+        (commit_rename(&repository, cherry_pick, "file", "renamed"), source_revert),
+        (cherry_pick, commit_rename(&repository, source_revert, "file", "renamed")),
+    ];
+    for (index, (tip, source)) in cases.into_iter().enumerate() {
+        for method in [Squash, Merge] {
+            let result = land_change(&repository, tip, source, method);
+            assert!(
+                matches!(result, Err(MergeError::Conflict(_))),
+                "index={index}, method={method:?}, result={result:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn lands_an_edit_whose_lines_many_commits_of_the_branch_have_added_at_other_positions() {
+    let build_text = |ranges: &[Range<usize>]| {
+        String::from_iter((0..800).map(|index| {
+            let line = if ranges.iter().any(|range| range.contains(&index)) { " \"log\",\n" } else { "" };
+            format!("[[package]]\nname = \"p{index}\"\nversion = \"1.0.0\"\nsource = \"registry\"\n")
+                + &format!("dependencies = [\n \"libc\",\n{line} \"serde\",\n]\n\n")
+        }))
+    };
+    let repository = Repository::new(SHA1);
+    let base = repository.commit_files(None, &[("file", &build_text(&[]))]).0;
+    let [tip, source] = [0..300, 400..404].map(|Range { start, end }| {
+        (start..end).fold(base, |parent, index| {
+            commit_file(&repository, parent, "file", &build_text(&[start..index + 1, 0..0]))
+        })
+    });
+    for method in [Rebase, Squash] {
+        let oid = land_change(&repository, tip, source, method).unwrap();
+        assert_eq!(read_file(&repository, oid, "file").unwrap(), build_text(&[0..300, 400..404]));
+    }
+    let tip = commit_texts(
+        &repository,
+        tip,
+        "file",
+        &[&build_text(&[0..300, 400..401]), &build_text(&[0..300, 0..0])],
+    );
+    assert_conflict(land_change(&repository, tip, source, Rebase));
+}
