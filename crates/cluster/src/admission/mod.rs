@@ -8,7 +8,7 @@ pub(crate) mod growth;
 pub(crate) mod request_limit;
 mod starvation;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -54,6 +54,8 @@ pub(crate) struct Admission {
     pub validation_threads: Arc<Semaphore>,
     /// One permit for each batch of landings whose build may need more memory, on any branch of this repository.
     pub large_builds: Semaphore,
+    /// By token id, the lock that a batch holds while it waits for `large_builds`.
+    large_build_queues: Mutex<HashMap<Option<u128>, Weak<tokio::sync::Mutex<()>>>>,
     /// The strong count of each lock is one more than the number of its holders and waiters.
     queues: Mutex<HashMap<RefName, Arc<tokio::sync::Mutex<()>>>>,
     pub starvation: StarvationTracker,
@@ -90,6 +92,7 @@ impl Admission {
             large_update: tokio::sync::Mutex::default(),
             validation_threads: Arc::new(Semaphore::new(MAX_VALIDATION_THREAD_COUNT)),
             large_builds: Semaphore::new(MAX_LARGE_BUILD_COUNT),
+            large_build_queues: Mutex::default(),
             queues: Mutex::default(),
             starvation: StarvationTracker::default(),
         }
@@ -127,6 +130,19 @@ impl Admission {
         self.workers.acquire().await.expect("the semaphore is never closed")
     }
 
+    /// Serves the tokens round-robin, so that the backlog of one `token_id` delays another by a single build.
+    pub async fn acquire_large_build(&self, token_id: Option<u128>) -> SemaphorePermit<'_> {
+        let queue = {
+            let mut queues = self.large_build_queues.lock();
+            queues.retain(|_, queue| queue.strong_count() > 0);
+            let queue = queues.get(&token_id).and_then(Weak::upgrade).unwrap_or_default();
+            queues.insert(token_id, Arc::downgrade(&queue));
+            queue
+        };
+        let _guard = queue.lock().await;
+        self.large_builds.acquire().await.expect("the semaphore is never closed")
+    }
+
     pub async fn wait_for_turn(&self, name: &RefName) -> Result<Turn<'_>> {
         let mut turn = Turn { admission: self, name: name.clone(), guard: None };
         let queue = self.queues.lock().entry(name.clone()).or_default().clone();
@@ -148,6 +164,17 @@ mod tests {
     use futures_util::FutureExt;
 
     use super::*;
+
+    #[tokio::test]
+    async fn admits_the_large_build_of_a_token_before_the_backlog_of_another() {
+        let admission = Admission::new(4);
+        let mut permits = admission.large_builds.try_acquire_many(MAX_LARGE_BUILD_COUNT as u32).unwrap();
+        let mut builds = [1, 1, 1, 2].map(|token_id| Box::pin(admission.acquire_large_build(Some(token_id))));
+        assert!(builds.iter_mut().all(|build| build.now_or_never().is_none()));
+        drop(permits.split(2));
+        let results = builds.each_mut().map(|build| build.now_or_never());
+        assert_eq!(results.each_ref().map(Option::is_some), [true, false, false, true]);
+    }
 
     #[tokio::test]
     async fn refuses_without_waiting_only_after_a_timeout() {

@@ -136,15 +136,17 @@ async fn run_build(
     changes: &mut Vec<QueuedChange>,
     earlier_receipts: Vec<Receipt>,
 ) -> Result<Batch> {
-    let large_builds = &repository.handle.admission.large_builds;
-    let mut permit = large_builds.try_acquire().ok();
+    let admission = &repository.handle.admission;
+    let mut permit = admission.large_builds.try_acquire().ok();
     loop {
         if let Some(result) =
             try_build(repository, cache, tip, changes, earlier_receipts.clone(), permit.is_some()).await
         {
             return result;
         }
-        permit = tokio::time::timeout(QUEUE_TIMEOUT, large_builds.acquire()).await.ok().and_then(Result::ok);
+        let token_id =
+            changes.first().and_then(|change| Some(change.writer.credential.get_revocation_key()?.id));
+        permit = tokio::time::timeout(QUEUE_TIMEOUT, admission.acquire_large_build(token_id)).await.ok();
         if permit.is_none() {
             return Err(Error::Overloaded(format!(
                 "the change has waited {QUEUE_TIMEOUT:?} for the {MAX_LARGE_BUILD_COUNT} large landings that this repository may run at a time"
