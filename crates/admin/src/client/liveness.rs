@@ -14,13 +14,22 @@ pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// The number of consecutive probe timeouts that ends a request. They take about `REQUEST_TIMEOUT`.
 const MAX_PROBE_TIMEOUT_COUNT: usize = 6;
 
+/// A draining node refuses new connections while it finishes its requests, so that is an answer.
+fn is_silence(error: &ureq::Error) -> bool {
+    use io::ErrorKind::{HostUnreachable, NetworkUnreachable};
+    match error {
+        ureq::Error::Timeout(_) => true,
+        ureq::Error::Io(error) => matches!(error.kind(), HostUnreachable | NetworkUnreachable),
+        _ => false,
+    }
+}
+
 impl Client {
-    /// Fails only if `GET /healthz` exceeds `timeout`. A load balancer may answer with any status, and a draining
-    /// node refuses new connections while it finishes its requests.
+    /// Fails only if `GET /healthz` exceeds `timeout` or reaches no host. A load balancer may answer with any status.
     pub(super) fn check_responsiveness(&self, url: &str, timeout: Duration) -> Result<()> {
         let probe = self.agent.get(format!("{url}/healthz")).config().timeout_global(Some(timeout)).build();
         match probe.call().and_then(|mut response| response.body_mut().read_to_vec()) {
-            Err(ureq::Error::Timeout(_)) => Err(RequestError::Unresponsive { url: url.into() }.into()),
+            Err(error) if is_silence(&error) => Err(RequestError::Unresponsive { url: url.into() }.into()),
             _ => Ok(()),
         }
     }
@@ -104,6 +113,15 @@ mod tests {
         let result =
             client.exchange_while_responsive(&url, Request::post(&url), String::new(), TEST_INTERVAL);
         (result, post_receiver.try_recv().is_ok())
+    }
+
+    /// B1080
+    #[test]
+    fn unreachable_host_is_silent_and_a_refused_connection_is_not() {
+        use io::ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable};
+        let actual = [HostUnreachable, NetworkUnreachable, ConnectionRefused]
+            .map(|kind| is_silence(&ureq::Error::Io(kind.into())));
+        assert_eq!(actual, [true, true, false]);
     }
 
     #[test]
