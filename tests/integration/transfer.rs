@@ -506,6 +506,67 @@ fn import_resumes_and_fills_an_unused_repository_after_retention() {
 }
 
 #[test]
+fn import_resumes_after_a_large_push_and_retention() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1", "--set=retention=2s"]);
+    let local = GitRepository::create_empty();
+    local.commit_file("file", "1");
+    local.run_git(&["branch", "topic"]);
+    let oid = local.run_git(&["rev-parse", "HEAD"]);
+    // More than 64 KiB of refs take the lock of large updates.
+    let lines: String = (0..1100).map(|index| format!("{} refs/tags/{index:04}\n", oid.trim())).collect();
+    std::fs::write(local.get_path().join(".git/packed-refs"), lines).unwrap();
+    let [partial, deleted] = ["large/partial", "large/deleted"].map(|name| cluster.open_remote(name));
+    for remote in [&partial, &deleted] {
+        remote.call_api(EAST_1, "PUT", "", &json!({"transfer_state": "importing"})).expect_status(201);
+        local.run_git(&["push", &remote.get_url(EAST_1), "main", "refs/tags/*:refs/tags/*"]);
+    }
+    local.run_git(&["push", &deleted.get_url(EAST_1), ":refs/heads/main"]);
+    for remote in [&partial, &deleted] {
+        wait_for_history_expiry(&cluster, &remote.name);
+    }
+    expect_success(&mut create_import(&cluster, &partial.name, local.get_path()));
+    assert_eq!(partial.list_refs(WEST_1), local.list_refs());
+    let error = expect_failure(&mut create_import(&cluster, &deleted.name, local.get_path()));
+    assert_contains(&error, "may have changed since the last import");
+}
+
+#[test]
+fn fast_forward_follows_an_update_that_changes_no_setting() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let (local, remote) = (GitRepository::create_empty(), cluster.open_remote("unchanged/mirror"));
+    let mut import = create_import(&cluster, "unchanged/mirror --fast-forward", local.get_path());
+    local.commit_file("file", "1");
+    expect_success(&mut import);
+    remote.call_api(EAST_1, "POST", "/gc", &json!({"retention_seconds": 0})).expect_status(200);
+    cluster.run_admin("repo update unchanged/mirror --read-only false --max-stored-size none");
+    local.commit_file("file", "2");
+    expect_success(&mut import);
+    assert_eq!(remote.list_refs(WEST_1), local.list_refs());
+}
+
+#[test]
+fn fast_forward_follows_imports_with_concurrent_collections() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let (local, remote) = (GitRepository::create_empty(), cluster.open_remote("collected/mirror"));
+    let create_command = || create_import(&cluster, "collected/mirror --fast-forward", local.get_path());
+    local.commit_file("file", "first");
+    expect_success(&mut create_command());
+    std::thread::scope(|scope| {
+        let importer = scope.spawn(|| {
+            for index in 0..15 {
+                local.commit_file("file", index.to_string());
+                expect_success(&mut create_command());
+            }
+        });
+        while !importer.is_finished() {
+            remote.call_api(EAST_1, "POST", "/gc", &json!({"retention_seconds": 0}));
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+    });
+    assert_eq!(remote.list_refs(WEST_1), local.list_refs());
+}
+
+#[test]
 fn fast_forward_undoes_no_push_that_a_collection_has_purged() {
     let cluster = TestCluster::start_private(&["--set=group_count=1"]);
     let local = GitRepository::create_empty();

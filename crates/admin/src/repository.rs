@@ -181,7 +181,10 @@ pub(crate) fn run_repository_command(
                 ("transfer_state", clear_transfer_state.then_some(Value::Null)),
             ];
             let request = fields.into_iter().filter_map(|(field, value)| Some((field, value?))).collect();
-            let response: Value = client.call_api_once(Method::PATCH, &format!("repos/{name}"), &request)?;
+            let response = match confirm_unchanged_settings(client, &name, &request) {
+                Some(response) => response,
+                None => client.call_api_once(Method::PATCH, &format!("repos/{name}"), &request)?,
+            };
             output.print_result(&response, format_args!("updated {name}"))
         }
         RepositoryCommand::Undelete(NameArgument { name }) => {
@@ -209,6 +212,21 @@ pub(crate) fn run_repository_command(
         RepositoryCommand::Restore(arguments) => restore::restore_repositories(client, output, &arguments),
         RepositoryCommand::PruneExports(arguments) => prune::prune_exports(Some(client), output, &arguments),
     }
+}
+
+/// Returns the response to the `PATCH` with `request`, if that is confirmed to change no setting.
+///
+/// The receipt of an idempotency key would be a write of the root, which outdates an import checkpoint. With
+/// `old_settings_version`, no duplicate of this request can change a setting, so it needs no key.
+fn confirm_unchanged_settings(client: &Client, name: &RepositoryName, request: &Value) -> Option<Value> {
+    let path = format!("repos/{name}");
+    let description: Value = client.get_json(&path).ok()?;
+    if request.as_object()?.iter().any(|(field, value)| description.get(field) != Some(value)) {
+        return None;
+    }
+    let mut request = request.clone();
+    request["old_settings_version"] = description["settings_version"].as_str()?.into();
+    client.call_api(Method::PATCH, &path, &request).ok()
 }
 
 fn show_repository(client: &Client, output: Output, name: &RepositoryName) -> Result<()> {

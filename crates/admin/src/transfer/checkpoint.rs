@@ -5,17 +5,20 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use refquorum_types::RepositoryName;
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::generation::compute_refs_checksum;
 use crate::client::{Client, ImportCheckpoint, RefMap, RepositoryDescription};
+
+const MAX_WRITE_ATTEMPT_COUNT: usize = 32;
 
 /// See `WriteVersions` of `refquorum-cluster`.
 #[derive(Deserialize)]
 struct WriteVersions {
     root: u64,
     latest: u64,
+    latest_deletion: u64,
     next_root: u64,
 }
 
@@ -38,13 +41,20 @@ impl CheckpointState {
         name: &RepositoryName,
         description: &RepositoryDescription,
     ) -> Result<Option<Self>> {
-        let read_state = |_| client.get_json(&format!("repos/{name}?write_versions=true"));
-        description.import_checkpoint.as_ref().map(read_state).transpose()
+        description.import_checkpoint.as_ref().map(|_| Self::fetch_state(client, name)).transpose()
     }
 
-    /// Returns false if no ref has been written twice, as in an import that has created the repository.
-    pub fn may_have_reverted_push(&self) -> bool {
-        self.write_versions.latest > 1
+    fn fetch_state(client: &Client, name: &RepositoryName) -> Result<Self> {
+        client.get_json(&format!("repos/{name}?write_versions=true"))
+    }
+
+    /// Returns false if the versions prove that an update undoes no push. A write with version 1 has replaced no value.
+    ///
+    /// Without `moves_ref`, the update only creates refs, and so can undo only a deletion. The versions of the live refs
+    /// do not matter then: a large push raises them through its lock, also in an import that has created the repository.
+    pub fn may_revert_push(&self, moves_ref: bool) -> bool {
+        let WriteVersions { latest, latest_deletion, .. } = self.write_versions;
+        (if moves_ref { latest } else { latest_deletion }) > 1
     }
 
     /// Returns whether the checkpoint is the last write, and has the refs with `refs_checksum`.
@@ -83,11 +93,36 @@ impl Checkpoint {
         state.is_current(&self.refs_checksum)
     }
 
-    /// Returns the field `import_checkpoint` of a `PATCH` that directly follows the read of `state`.
-    pub fn build_field(&self, state: &CheckpointState) -> Value {
-        json!({
-            "refs_checksum": compute_checksum(&self.refs_checksum, state.write_versions.next_root),
-            "age_milliseconds": self.listed_at.elapsed().as_millis() as u64,
-        })
+    /// Writes the checkpoint atomically with `settings`. `state` is from a read that directly precedes the call.
+    ///
+    /// A write of an internal register since that read, as by a collection, raises the version of the checkpoint above
+    /// the one in its checksum. The write is then repeated without `settings`.
+    pub fn write_with_settings(
+        &self,
+        client: &Client,
+        name: &RepositoryName,
+        mut state: CheckpointState,
+        mut settings: Map<String, Value>,
+    ) -> Result<()> {
+        for _ in 0..MAX_WRITE_ATTEMPT_COUNT {
+            let expected_version = state.write_versions.next_root;
+            let checksum = compute_checksum(&self.refs_checksum, expected_version);
+            let age_milliseconds = self.listed_at.elapsed().as_millis() as u64;
+            let field = json!({"refs_checksum": checksum, "age_milliseconds": age_milliseconds});
+            settings.insert("import_checkpoint".into(), field);
+            client.update_settings(name, &std::mem::take(&mut settings).into())?;
+            state = CheckpointState::fetch_state(client, name)?;
+            let WriteVersions { root, latest, .. } = state.write_versions;
+            // A repetition would hide a later push, or replace the checkpoint of another import.
+            let is_superseded = latest != root || state.import_checkpoint.refs_checksum != Some(checksum);
+            if root == expected_version || is_superseded {
+                return Ok(());
+            }
+        }
+        eprintln!(
+            "warning: concurrent writes to {name} have outdated {MAX_WRITE_ATTEMPT_COUNT} checkpoints: repeat the command \
+             within `retention`, or the next import may need --overwrite"
+        );
+        Ok(())
     }
 }

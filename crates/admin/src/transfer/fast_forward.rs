@@ -66,11 +66,11 @@ pub(super) fn check_no_reverted_push(
         "an erasure has purged the ref history, so the update of {first_name} may restore erased commits: use `git push`"
     );
     let read_state = || CheckpointState::read_state(import.client, import.name, description);
-    if read_state()?.is_some_and(|state| !state.may_have_reverted_push()) {
+    let moves_ref = updates.iter().any(|(name, _)| remote_refs.contains_key(*name));
+    if read_state()?.is_some_and(|state| !state.may_revert_push(moves_ref)) {
         return Ok(());
     }
     // Creations need no objects, whose extraction from an export is slow.
-    let moves_ref = updates.iter().any(|(name, _)| remote_refs.contains_key(*name));
     let clone = moves_ref.then(|| source.prepare_clone(import.bar)).transpose()?;
     let check_update = |&(name, new_oid): &(&String, &String)| {
         let mut lost_oids = HashSet::new();

@@ -149,8 +149,7 @@ impl Import<'_> {
         if let Some(state) = CheckpointState::read_state(self.client, self.name, &description)?
             && (is_forced || !checkpoint.is_recorded(&state))
         {
-            self.client
-                .update_settings(self.name, &json!({"import_checkpoint": checkpoint.build_field(&state)}))?;
+            checkpoint.write_with_settings(self.client, self.name, state, serde_json::Map::new())?;
         }
         Ok(())
     }

@@ -173,9 +173,9 @@ impl<'a> TransferMarker<'a> {
             request.insert("transfer_state".into(), Value::Null);
         }
         let has_changes = !request.is_empty();
-        let state = CheckpointState::read_state(self.client, self.name, &description)?;
-        request.extend(state.map(|state| ("import_checkpoint".into(), checkpoint.build_field(&state))));
-        if !request.is_empty() {
+        if let Some(state) = CheckpointState::read_state(self.client, self.name, &description)? {
+            checkpoint.write_with_settings(self.client, self.name, state, request)?;
+        } else if has_changes {
             self.client.update_settings(self.name, &request.into())?;
         }
         ensure!(

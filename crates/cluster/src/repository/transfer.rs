@@ -21,6 +21,9 @@ pub struct WriteVersions {
     pub root: u64,
     /// The highest version of the root, the refs and their tombstones.
     pub latest: u64,
+    /// The highest version of the root and the tombstones. Only a write of a directory removes a tombstone, so no
+    /// deletion of a ref has a higher one, unless a live ref has the name of that ref or of its directory.
+    pub latest_deletion: u64,
     /// The version of a checkpoint that is written next.
     pub next_root: u64,
 }
@@ -78,14 +81,18 @@ impl Repository {
         // The write of a checkpoint includes the sources.
         let (mut latest, mut max_version) =
             (root, root.max(registers.get_version(FORK_SOURCES_NAME.as_str())));
+        let mut latest_deletion = root;
         for (name, register) in registers.iterate_descendants(&ROOT_NAME) {
             max_version = max_version.max(register.version);
             // The collector writes internal registers at any time.
             if !name.as_str().starts_with("refs/.") {
                 latest = latest.max(register.version);
+                if register.value.is_none() {
+                    latest_deletion = latest_deletion.max(register.version);
+                }
             }
         }
-        Ok(WriteVersions { root, latest, next_root: max_version + 1 })
+        Ok(WriteVersions { root, latest, latest_deletion, next_root: max_version + 1 })
     }
 
     /// Returns the first repository from which this one descends through forks and restores. `snapshot` is from

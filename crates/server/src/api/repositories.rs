@@ -127,6 +127,8 @@ struct VersionsDescription {
     root: u64,
     /// The highest of `root` and the versions of all refs, including the deleted ones.
     latest: u64,
+    /// The highest of `root` and the versions of the deleted refs.
+    latest_deletion: u64,
     /// The value of `root` and `latest` if the next write is a `PATCH` with `import_checkpoint`.
     next_root: u64,
 }
@@ -233,7 +235,7 @@ pub(crate) async fn is_fork_or_purge(call: &Call<'_>, route: AdminRoute<'_>) -> 
     }
 }
 
-/// The exporters up to release 0.6.0 do not know `transfer_state`. They send the default `User-Agent` of their HTTP
+/// The exporter of release 0.6.0 does not know `transfer_state`. It sends the default `User-Agent` of its HTTP
 /// library, and a token that only reads the one repository.
 fn may_be_earlier_exporter(call: &Call<'_>) -> bool {
     call.claims.is_repository_reader()
@@ -249,8 +251,9 @@ fn may_be_earlier_exporter(call: &Call<'_>) -> bool {
 pub(crate) async fn describe_repository(call: &Call<'_>, repository: &Repository) -> Result<Response> {
     let mut write_versions = None;
     if call.parse_parameter("write_versions")? == Some(true) {
-        let WriteVersions { root, latest, next_root } = repository.read_write_versions().await?;
-        write_versions = Some(VersionsDescription { root, latest, next_root });
+        let WriteVersions { root, latest, latest_deletion, next_root } =
+            repository.read_write_versions().await?;
+        write_versions = Some(VersionsDescription { root, latest, latest_deletion, next_root });
     }
     let (snapshot, erasure_version) = repository.read_root_and_erasure_version().await?;
     let (settings, settings_version) = repository.get_versioned_settings(&snapshot)?;
