@@ -520,7 +520,9 @@ fn import_resumes_after_a_large_push_and_retention() {
         remote.call_api(EAST_1, "PUT", "", &json!({"transfer_state": "importing"})).expect_status(201);
         local.run_git(&["push", &remote.get_url(EAST_1), "main", "refs/tags/*:refs/tags/*"]);
     }
-    local.run_git(&["push", &deleted.get_url(EAST_1), ":refs/heads/main"]);
+    for refspec in ["topic", ":refs/heads/topic"] {
+        local.run_git(&["push", &deleted.get_url(EAST_1), refspec]);
+    }
     for remote in [&partial, &deleted] {
         wait_for_history_expiry(&cluster, &remote.name);
     }
