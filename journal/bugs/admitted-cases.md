@@ -17,7 +17,7 @@ on one shared and loaded machine. A result without a run is from the code and th
 | A replica stores a peer's pack after checking only CRCs | **Outside the fault model.** The CRCs reveal damage, so wrong content needs a memory error or a certified node that runs other software. |
 | A purge of tombstones also delays the updates of other directories, and a refusal beside it can take 15 or 30 s | **Open:** a part of [B189](b189-concurrent-tombstone-purges.md), whose script tests only the purged directory. With all nodes on two cores, the slowest of 573 updates of another directory took 13 s beside a purge of 400,000 tombstones, against 0.5 s without one (one run each). None was refused. The time of a refusal was not tried. |
 | Reads wait for a large write's timeout after a second partition | **Open:** [B1011](b1011-second-partition-blocks-reads.md). The variants with a very short partition were not reproduced in five attempts, and that with a purge of tombstones was not tried. |
-| Without a majority, queued large transactions are refused 4 s apart | **Open:** [B1012](b1012-queued-large-transactions-refused-late.md). |
+| Without a majority, queued large transactions are refused 4 s apart | **Fixed:** [B1012](b1012-queued-large-transactions-refused-late.md). |
 | Failures that were seen once without an injected fault: 13 unknown outcomes in 0.25 s, keyed duplicates of 12.9 s, three refused reads, and one "repository not found" | **Not tried.** Their records have no trigger, and a loaded machine cannot tell them from overload. The first two coincide with a suspected or known stall of the shared disk. |
 | At seven times the capacity, pushes get no answer within 5 s | **No broken promise** for the time, because no time limit holds at overload. [B400](b400-b401-overload-and-returning-site.md) and [B490](b490-catalog-requests-without-admission.md) fixed the collapse of reads and of catalog requests. Whether such a read load causes refused pushes was not tried. |
 | A rename of 600,000 refs, the trace of a damaged object and the report of a push take memory outside `memory_budget` | **No broken promise.** The budget excludes loaded refs, the storage and that report. Not measured again. |
@@ -28,7 +28,7 @@ on one shared and loaded machine. A result without a run is from the code and th
 | One unreachable node makes every erasure and purge answer 504 | **No broken promise.** Confirmed by a run. Success would state that this node has erased the objects. |
 | A hot repository delays the reads of others, and gets some refused | **Not tried**, for lack of idle cores. The delay is a stated limit. The 30 refusals on 0.5.0 would break the promise that others do not share its refusals. |
 | The far node rarely wins if clients of all nodes change the settings in a loop | **No broken promise.** In 12 s it had 1 commit and 8 refusals, and the near nodes 262 to 813 commits each. The promise of a fair race is for refs, and a contended write may be refused. |
-| Valid version 0 shallow fetches get 503 for 10 minutes after a move of an excluded ref, or a collection | **Open:** [B1014](b1014-moved-excluded-ref-refuses-fetches.md). A full table of boundaries was not tried. [B831](b831-restart-refuses-shallow-exclude.md) is the same refusal after restarts. |
+| Valid version 0 shallow fetches get 503 for 10 minutes after a move of an excluded ref, or a collection | **Fixed** for the moved ref: [B1014](b1014-moved-excluded-ref-refuses-fetches.md). A full table of boundaries was not tried. [B831](b831-restart-refuses-shallow-exclude.md) is the same refusal after restarts. |
 | `--deepen` fails although the client has none of the refs that it could shorten | **Not tried.** It is the cost of the partial fix of [B42](b042-deepen-truncates-history.md). |
 | A scoped `--follow-tags` fails if a tag has another value in the repository | **Fixed** by [B457](b457-creation-of-existing-ref.md) and [B538](b538-follow-tags-resends-malformed-tag.md). In a run, Git skipped the tag and exited with 0. |
 | In a partial partition, a catalog request gets 503 if the only relay lacks an unrelated group | **Not tried.** `check_catalog_connectivity` still has that rule. `dev partition` cannot produce the case, because each of its relays reaches all nodes. |
@@ -60,6 +60,6 @@ on one shared and loaded machine. A result without a run is from the code and th
 | The revocations of admin tokens, and restored ones, stay in memory after their expiry | **No broken promise.** They take about 140 bytes each, outside `memory_budget`. Entries without a deadline have a limit of their own, and since [B499](b499-full-revocation-log-blocks-others.md) no limit blocks an admin token, or a service token within its quota. |
 | Under load, a node's memory grows for over an hour | **Not reproduced** with small caches, in a run that is too short to exclude a slow leak. At 60 pushes and 20 reads a second, with 20 MiB of caches and a retention of 20 s, the mean anonymous memory of a node was 272, 307, 354, 366 and 366 MiB after 5, 10, 20, 25 and 30 minutes. Only the memory of requests has a promised bound. |
 | The systemd unit has never requested a shutdown ticket under a real systemd | **Works.** systemd 252 ran the unit as PID 1 of a container without D-Bus, with lower values of `LimitNICE` and `LimitNOFILE`, and the log in a file. In two runs, `systemctl stop` wrote no ticket, and a power-off wrote one. In the second, the peers granted it after the next boot, beside a stopped node. No whole machine was rebooted. |
-| `repo gc --retention`, `repo purge` and `cluster recover` have no timeout for a paused node | **Open:** [B1013](b1013-commands-wait-for-paused-node.md). |
-| `repo verify` prints `consistent` beside a stalled disk | **Open:** [B1007](b1007-verification-ignores-stalled-disk.md). |
+| `repo gc --retention`, `repo purge` and `cluster recover` have no timeout for a paused node | **Fixed:** [B1013](b1013-commands-wait-for-paused-node.md). |
+| `repo verify` prints `consistent` beside a stalled disk | **Fixed:** [B1007](b1007-verification-ignores-stalled-disk.md). |
 | A replaced dedicated node cannot be removed until the dedication ends | **No broken promise.** The 422 names the cause. In a run, `cluster dedicate` with the successor in its place also let the removal succeed, without ending the isolation. |

@@ -98,3 +98,9 @@ took 1.26 s with the fix and 1.49 s without it, and the 99th percentiles were 0.
 - **Likely cause,** not reproduced: a node of another test called the former ephemeral port of a stopped peer with TLS.
 - **Fix:** The mock listens on 127.0.0.2, which no node uses. The assertions are unchanged.
 - The mock servers of `delayed_change_of_settings…` and of `GitProxy` each failed once in the same way. All mocks of the integration tests now use that address, which replaces the proxy's check for a TLS record.
+
+## `lagging_replica_proxies_a_small_update`
+
+- **Symptom:** It never ended in about 1 of 50 runs beside other tests. Marks in the test located the wait in its first, large push.
+- **Cause,** by the code: A new node is ready once it knows of two other voters, and a push asks only those. If one was the replica whose fetches the test blocks for ever, the push had no third copy.
+- **Fix:** The test, and another with the same set-up, first waits until each node knows of five voters. The assertions are unchanged. The README lists the system's part among the narrow cases.

@@ -91,6 +91,20 @@ fn key_field_has_a_former_result_only_under_the_name_of_its_commit() {
     send_commit(&remote, "second").expect_status(404);
 }
 
+/// B1070
+#[test]
+fn header_covers_a_later_repository_also_beside_the_key_field() {
+    let cluster = TestCluster::get_shared();
+    let (remote, mut commit) = (cluster.create_remote(), build_file_commit(MAIN, None, "file"));
+    commit["idempotency_key"] = "field".into();
+    let send_commit = || send_keyed(&remote, WEST_1, "header", "POST", "/commits", &commit);
+    let expected = send_commit().expect_status(201).text;
+    purge_repository(&remote);
+    remote.call_api(EAST_1, "PUT", "", &json!({})).expect_status(201);
+    assert_eq!(send_commit().expect_status(200).text, expected);
+    assert!(remote.list_refs(EAST_1).is_empty());
+}
+
 /// B1040
 #[test]
 fn later_repository_executes_an_equal_commit_with_the_key_field_or_its_own_token() {

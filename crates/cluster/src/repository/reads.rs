@@ -386,6 +386,7 @@ mod tests {
         let nodes = TestNode::start_cluster().await;
         let (replicas, name) =
             (TestNode::create_repository(&nodes).await, RefName::from_trusted("refs/tags/a"));
+        crate::retention::tests::wait_for_all_voters(&replicas).await;
         // The last node cannot fetch objects while the test holds its permits.
         let mut permits = Vec::new();
         for node in &nodes[..4] {

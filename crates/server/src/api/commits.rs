@@ -221,7 +221,7 @@ pub(super) async fn parse_request(
             &serde_json::to_vec(&request).expect("a request has only string keys"),
         ));
     }
-    let write = digest.map(|digest| build_write(call, digest, &name, request.idempotency_key.is_some()));
+    let write = digest.map(|digest| build_write(call, digest, &name));
     Ok((request, name, write))
 }
 

@@ -10,6 +10,7 @@ use super::{commits, merges, refs};
 use crate::audit_log::{NoEffect, annotate_request};
 use crate::call::Call;
 use crate::error::{Error, Result};
+use crate::idempotency::IDEMPOTENCY_KEY_HEADER;
 use crate::response::Response;
 use crate::route::RepositoryRoute;
 
@@ -19,14 +20,10 @@ pub(super) enum KeyedResult<T> {
     Repeated(Receipt),
 }
 
-/// Identifies a ref transaction or a commit. The field `idempotency_key` belongs to one repository, like a token for one.
-pub(super) fn build_write(
-    call: &Call<'_>,
-    digest: RequestDigest,
-    ref_name: &RefName,
-    has_key_field: bool,
-) -> KeyedWrite {
-    let ignores_former_owners = has_key_field || call.claims.get_repository_name().is_some();
+/// Identifies a ref transaction or a commit. Without the header, a key belongs to one repository, like a token for one.
+pub(super) fn build_write(call: &Call<'_>, digest: RequestDigest, ref_name: &RefName) -> KeyedWrite {
+    let ignores_former_owners = !call.head.headers.contains_key(IDEMPOTENCY_KEY_HEADER)
+        || call.claims.get_repository_name().is_some();
     KeyedWrite { digest, ref_name: ref_name.clone(), is_landing: false, ignores_former_owners }
 }
 

@@ -180,10 +180,9 @@ async fn parse_request(call: &Call<'_>) -> Result<ParsedMerge> {
         ));
     }
     // The rejection of a dry run does not bind the merge that has the same key.
-    let write = key_digest.filter(|_| !is_dry_run).map(|digest| KeyedWrite {
-        is_landing: true,
-        ..build_write(call, digest, &target, request.idempotency_key.is_some())
-    });
+    let write = key_digest
+        .filter(|_| !is_dry_run)
+        .map(|digest| KeyedWrite { is_landing: true, ..build_write(call, digest, &target) });
     Ok(ParsedMerge { request, target, is_dry_run, key_digest, write })
 }
 

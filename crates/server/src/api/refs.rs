@@ -208,7 +208,7 @@ pub(crate) async fn update_refs(call: &Call<'_>, repository: &Repository) -> Res
     match call.compute_digest().await? {
         None => apply_transaction(call, repository, &updates, None).await?,
         Some(digest) => {
-            let write = build_write(call, digest, &updates[0].name, false);
+            let write = build_write(call, digest, &updates[0].name);
             let attempt = apply_transaction_once(call, repository, &updates, None, digest);
             run_keyed_write(call, repository, &write, &updates, attempt).await?;
         }
@@ -226,7 +226,7 @@ pub(super) async fn identify_transaction(call: &Call<'_>) -> Result<Option<(Keye
     };
     let parse_names = move || request.updates.iter().map(parse_name).collect::<Result<Vec<_>>>();
     let names = call.server.blocking_tasks.run_sized_task(call.body.len(), parse_names).await?;
-    Ok(names.first().map(|name| (build_write(call, digest, name, false), names.len())))
+    Ok(names.first().map(|name| (build_write(call, digest, name), names.len())))
 }
 
 pub(crate) fn build_transaction_response(updated_ref_count: usize) -> Response {

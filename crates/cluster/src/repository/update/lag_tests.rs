@@ -3,6 +3,7 @@
 use futures_util::FutureExt;
 
 use super::*;
+use crate::retention::tests::wait_for_all_voters;
 use crate::test_node::{TestNode, push_blob_to_ref, wait_until};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -20,6 +21,7 @@ async fn lagging_replica_proxies_a_small_update() {
 async fn check_lagging_replica(hop_count: u8, send_request: impl AsyncFnOnce(&Repository) -> Result<()>) {
     let nodes = TestNode::start_cluster().await;
     let replicas = TestNode::create_repository(&nodes).await;
+    wait_for_all_voters(&replicas).await;
     // The last node cannot fetch objects while the test holds its permits.
     let (repositories, mut permits) = (&replicas[4].repositories, Vec::new());
     for node in &nodes[..4] {
