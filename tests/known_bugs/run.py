@@ -29,8 +29,6 @@ RELEASES_BY_VARIABLE = {
     "REFQUORUM_TEST_RELEASED_BINARY": "0.6.0",
     "REFQUORUM_TEST_0_7_BINARY": "0.7.0",
 }
-# Each script of this directory overloads several cores, so these run after the others, and fewer at a time.
-STRESS_DIRECTORY = "stress_0_7/"
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -112,11 +110,8 @@ def main() -> int:
     if unknown_ids := set(arguments.bug_ids) - set(scripts_by_id):
         sys.exit(f"bugs.toml does not have the ids {sorted(unknown_ids)}")
     ids_by_script = {script: bug_id for bug_id in arguments.bug_ids or scripts_by_id for script in scripts_by_id[bug_id]}
-    results: dict[str, str] = {}
-    for is_stress, job_count in ((False, arguments.jobs), (True, max(1, arguments.jobs * 2 // 5))):
-        scripts = [script for script in ids_by_script if script.startswith(STRESS_DIRECTORY) == is_stress]
-        with ThreadPoolExecutor(job_count) as executor:
-            results |= zip(scripts, executor.map(lambda script: run_script(ids_by_script[script], script, can_mount, arguments), scripts))
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        results = dict(zip(ids_by_script, executor.map(lambda script: run_script(ids_by_script[script], script, can_mount, arguments), ids_by_script)))
     for script, result in results.items():
         if result == "ERROR" or (result == "PASS" and not arguments.control):
             print(f"unexpected {result}: {ids_by_script[script]} {script}")
