@@ -7,6 +7,9 @@ use crate::history::{
     Change, LogEntry, Operation, Rejection, Request, Response, Time, Update, matches_pattern,
 };
 
+/// A part of the message for a key whose rejection is final.
+const REJECTED_KEY_MESSAGE: &str = "an earlier attempt with this idempotency key was rejected";
+
 /// The values of one branch, and the times between which each was committed.
 struct Branch<'a> {
     name: &'a str,
@@ -60,7 +63,7 @@ pub fn check_landings(operations: &[&Operation], violations: &mut Vec<Violation>
         branch.check_observations(operations, violations);
         branch.check_entries(operations, violations);
         for operation in operations {
-            let message = branch.find_order_violation(operation);
+            let message = branch.find_order_violation(operation, operations);
             violations
                 .extend(message.map(|text| Violation::from_operation(Guarantee::Landing, text, operation)));
         }
@@ -152,7 +155,7 @@ impl<'a> Branch<'a> {
         })
     }
 
-    fn find_order_violation(&self, operation: &Operation) -> Option<&'static str> {
+    fn find_order_violation(&self, operation: &Operation, operations: &[&Operation]) -> Option<&'static str> {
         let count_entries = |oid: Option<&str>| oid.map_or(Some(0), |oid| Some(self.indexes.get(oid)? + 1));
         let is_logged = operation.end < self.log_start;
         let direct_push = find_direct_push(operation).filter(|update| update.name == self.name);
@@ -169,6 +172,32 @@ impl<'a> Branch<'a> {
                 let is_justified =
                     change.path.as_ref().is_some_and(|path| self.may_have_path(path, operation));
                 (is_logged && !is_justified).then_some("no value of the branch conflicts with the change")
+            }
+            (Some(change), _, Response::Rejected(_, text)) if text.contains(REJECTED_KEY_MESSAGE) => {
+                if self.log.iter().any(|entry| entry.message == change.message) {
+                    return Some("the change has landed although its rejection was final");
+                }
+                // An attempt without an answer can have its conflict at any later time.
+                let may_have_conflict = |other: &&Operation| {
+                    let end = if other.response.is_indefinite() {
+                        operation.end
+                    } else {
+                        other.end.min(operation.end)
+                    };
+                    !std::ptr::eq(*other, operation)
+                        && other.start <= operation.end
+                        && self.find_change(other).is_some_and(|other| other.message == change.message)
+                        && (other.response.is_indefinite()
+                            || matches!(
+                                other.response,
+                                Response::Refused(_) | Response::Rejected(Rejection::MergeConflict, _)
+                            ))
+                        && change.path.as_ref().is_some_and(|path| {
+                            self.may_have_path(path, &Operation { end, ..(*other).clone() })
+                        })
+                };
+                (is_logged && !operations.iter().any(may_have_conflict))
+                    .then_some("no other attempt can have had a conflict")
             }
             (_, Some(update), Response::Rejected(Rejection::Stale, _)) => {
                 let next_start = self.start_times.get(count_entries(update.old_oid.as_deref())?);

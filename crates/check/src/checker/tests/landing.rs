@@ -66,6 +66,22 @@ fn requires_one_landing_of_an_acknowledged_change() {
 }
 
 #[test]
+fn accepts_a_final_rejection_only_after_a_conflict_of_another_attempt() {
+    let text = "an earlier attempt with this idempotency key was rejected, which is final";
+    let rejection = create_attempt((8, 9), "a2", Response::Rejected(Rejection::Other, text.into()));
+    let history = [create_success((2, 3), "a1", "1"), create_push((6, 7), "1>2", OK), rejection];
+    assert_log(&history, "0 1=a1 2", &[Landing]);
+    for response in [MERGE_CONFLICT, UNKNOWN] {
+        let records = [&history[..], &[create_attempt((4, 5), "a2", response)]].concat();
+        assert_log(&records, "0 1=a1 2", &[]);
+    }
+    let records = [&history[..], &[create_attempt((4, 5), "a2", UNKNOWN)]].concat();
+    assert_log(&records, "0 1=a1 2 3=a2", &[Landing]);
+    let records = [&history[..], &[create_attempt((10, 11), "a2", UNKNOWN)]].concat();
+    assert_log(&records, "0 1=a1 2", &[Landing]);
+}
+
+#[test]
 fn forbids_an_effect_of_a_failed_request() {
     assert_log(&[create_attempt((2, 3), "a", create_refusal(""))], "0 1=a", &[Landing]);
     assert_log(&[create_push((2, 3), "0>1", create_refusal(""))], "0 1", &[Landing]);
