@@ -1,5 +1,6 @@
 //! Writes through a node without a replica, while the replica that coordinates them fails.
 
+use std::process::Command;
 use std::time::Duration;
 
 use serde_json::json;
@@ -28,10 +29,16 @@ fn acknowledges_a_write_whose_coordinator_stops() {
         let (ref_name, is_push) = (format!("refs/heads/branch-{index}"), index < FAULT_DELAYS.len());
         let updates = [(&*ref_name, None, Some(&*oid))];
         remote.wait_until_converged(proxy);
+        // A request that reached the second node before its end would have lost two replicas, and be refused (B1091).
+        let description = cluster.read_description().unwrap();
+        let pids =
+            coordinators.iter().map(|name| description.get_node(name).unwrap().pid.unwrap().to_string());
+        let command = format!("kill -KILL {}", Vec::from_iter(pids).join(" "));
         std::thread::scope(|scope| {
             scope.spawn(|| {
                 std::thread::sleep(delay);
-                cluster.kill_nodes(&coordinators);
+                expect_success(Command::new("sh").args(["-c", &command]));
+                coordinators.iter().for_each(|name| cluster.wait_until_stopped(name));
             });
             if is_push {
                 let report = remote.send_raw_push(proxy, "", &updates, &empty_pack);
