@@ -15,4 +15,4 @@
 - **Rejected options for ref writes:** With a receipt of the rejection in the register of the ref, each loser of a race would write that register and fail the transaction of the next winner. A register per rejection would fill `max_refs_size`.
 - **Simulation:** `sequences::catalog_duplicates` fails without the final rejection, with one write of it, without the deletion of a proposal, and without the publication of a receipt. It does not reach the second read of a rename, which the suspended rename below tests. `sequences::ref_duplicates` fails without the search for a mark. It does not need the rewrite of the register, which `rejected_keys::tests` covers. Its test of merges fails without the search of a batch, and does not reach the second search, which `rejected_keys::tests` covers too. `sequences::name_duplicates` fails without the second resolution of the name after a 404, and without the entry among the owners.
 - **Tests:** `rejected_keys::*`; `idempotency::rejection_of_a_catalog_request_is_final_for_its_key`; in `catalog::receipts::tests`, `suspended_rename_has_no_effect_after_the_rejection_of_a_duplicate` and `result_replaces_the_proposal_of_an_interrupted_rejection`.
-- **Changed checker:** `refquorum check` reported the final 422 of a keyed merge as a violation, in two upgrade tests. It now accepts that only if the change never lands, and another attempt can have had a conflict before. Its test is `accepts_a_final_rejection_only_after_a_conflict_of_another_attempt`.
+- **Changed checker:** `refquorum check` reported the final 422 of a keyed merge as a violation, in two upgrade tests. It now accepts that only if the change never lands, and an attempt can have had a conflict before. Its test is `accepts_a_final_rejection_only_after_a_conflict`.

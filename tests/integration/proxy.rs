@@ -14,6 +14,16 @@ const FAULT_DELAYS: [Duration; 3] =
 
 #[test]
 fn acknowledges_a_write_whose_coordinator_stops() {
+    check_writes_across_kills(false);
+}
+
+/// B1091: a write that has lost both replicas is refused.
+#[test]
+fn acknowledges_or_refuses_a_write_whose_coordinators_stop_in_succession() {
+    check_writes_across_kills(true);
+}
+
+fn check_writes_across_kills(is_successive: bool) {
     let cluster =
         TestCluster::start_private(&["--sites=east=3,west=2,far=1", "--near-rtt=200ms", "--far-rtt=200ms"]);
     let (remote, local) = (cluster.create_remote(), GitRepository::create_with_history(30));
@@ -29,24 +39,34 @@ fn acknowledges_a_write_whose_coordinator_stops() {
         let (ref_name, is_push) = (format!("refs/heads/branch-{index}"), index < FAULT_DELAYS.len());
         let updates = [(&*ref_name, None, Some(&*oid))];
         remote.wait_until_converged(proxy);
-        // A request that reached the second node before its end would have lost two replicas, and be refused (B1091).
         let description = cluster.read_description().unwrap();
         let pids =
             coordinators.iter().map(|name| description.get_node(name).unwrap().pid.unwrap().to_string());
         let command = format!("kill -KILL {}", Vec::from_iter(pids).join(" "));
-        std::thread::scope(|scope| {
+        let is_acknowledged = std::thread::scope(|scope| {
             scope.spawn(|| {
                 std::thread::sleep(delay);
+                if is_successive {
+                    return cluster.kill_nodes(&coordinators);
+                }
                 expect_success(Command::new("sh").args(["-c", &command]));
                 coordinators.iter().for_each(|name| cluster.wait_until_stopped(name));
             });
-            if is_push {
+            let (is_acknowledged, text) = if is_push {
                 let report = remote.send_raw_push(proxy, "", &updates, &empty_pack);
-                assert_contains(&report, &format!("ok {ref_name}"));
+                (report.contains(&format!("ok {ref_name}")), report)
             } else {
-                remote.update_refs(proxy, &updates).expect_status(200);
-            }
+                let response = remote.update_refs(proxy, &updates);
+                (response.status == 200, response.text)
+            };
+            let is_refused = text.contains("no quorum: node") && text.contains("failed during the request");
+            assert!(is_acknowledged || (is_successive && is_refused), "text={text}");
+            is_acknowledged
         });
+        if !is_acknowledged {
+            assert_eq!(remote.read_ref(WEST_2, &ref_name), None);
+            remote.update_refs(proxy, &updates).expect_status(200);
+        }
         assert_eq!(remote.read_ref(WEST_2, &ref_name).as_ref(), Some(&oid));
         cluster.restart_nodes(&coordinators);
     }

@@ -173,31 +173,30 @@ impl<'a> Branch<'a> {
                     change.path.as_ref().is_some_and(|path| self.may_have_path(path, operation));
                 (is_logged && !is_justified).then_some("no value of the branch conflicts with the change")
             }
-            (Some(change), _, Response::Rejected(_, text)) if text.contains(REJECTED_KEY_MESSAGE) => {
+            (Some(change), _, Response::Rejected(_, text))
+                if change.key.is_some()
+                    && text.starts_with("HTTP 422")
+                    && text.contains(REJECTED_KEY_MESSAGE) =>
+            {
                 if self.log.iter().any(|entry| entry.message == change.message) {
                     return Some("the change has landed although its rejection was final");
                 }
-                // An attempt without an answer can have its conflict at any later time.
+                // An attempt without an answer can have its conflict at any later time. `operation` counts too, because
+                // a proxy repeats it after the loss of a replica.
                 let may_have_conflict = |other: &&Operation| {
                     let end = if other.response.is_indefinite() {
                         operation.end
                     } else {
                         other.end.min(operation.end)
                     };
-                    !std::ptr::eq(*other, operation)
-                        && other.start <= operation.end
+                    other.start <= operation.end
                         && self.find_change(other).is_some_and(|other| other.message == change.message)
-                        && (other.response.is_indefinite()
-                            || matches!(
-                                other.response,
-                                Response::Refused(_) | Response::Rejected(Rejection::MergeConflict, _)
-                            ))
                         && change.path.as_ref().is_some_and(|path| {
                             self.may_have_path(path, &Operation { end, ..(*other).clone() })
                         })
                 };
                 (is_logged && !operations.iter().any(may_have_conflict))
-                    .then_some("no other attempt can have had a conflict")
+                    .then_some("no attempt can have had a conflict")
             }
             (_, Some(update), Response::Rejected(Rejection::Stale, _)) => {
                 let next_start = self.start_times.get(count_entries(update.old_oid.as_deref())?);

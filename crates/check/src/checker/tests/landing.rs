@@ -66,9 +66,13 @@ fn requires_one_landing_of_an_acknowledged_change() {
 }
 
 #[test]
-fn accepts_a_final_rejection_only_after_a_conflict_of_another_attempt() {
-    let text = "an earlier attempt with this idempotency key was rejected, which is final";
-    let rejection = create_attempt((8, 9), "a2", Response::Rejected(Rejection::Other, text.into()));
+fn accepts_a_final_rejection_only_after_a_conflict() {
+    let text = "HTTP 422: an earlier attempt with this idempotency key was rejected, which is final";
+    let unkeyed_rejection = create_attempt((8, 9), "a2", Response::Rejected(Rejection::Other, text.into()));
+    let mut rejection = unkeyed_rejection.clone();
+    if let Record::Operation(Operation { request: Request::LandChange(change), .. }) = &mut rejection {
+        change.key = Some("a2".into());
+    }
     let history = [create_success((2, 3), "a1", "1"), create_push((6, 7), "1>2", OK), rejection];
     assert_log(&history, "0 1=a1 2", &[Landing]);
     for response in [MERGE_CONFLICT, UNKNOWN] {
@@ -77,6 +81,9 @@ fn accepts_a_final_rejection_only_after_a_conflict_of_another_attempt() {
     }
     let records = [&history[..], &[create_attempt((4, 5), "a2", UNKNOWN)]].concat();
     assert_log(&records, "0 1=a1 2 3=a2", &[Landing]);
+    let records =
+        [&history[..2], &[unkeyed_rejection, create_attempt((4, 5), "a2", MERGE_CONFLICT)]].concat();
+    assert_log(&records, "0 1=a1 2", &[Landing]);
     let records = [&history[..], &[create_attempt((10, 11), "a2", UNKNOWN)]].concat();
     assert_log(&records, "0 1=a1 2", &[Landing]);
 }
