@@ -89,8 +89,11 @@ impl GitRepository {
 
     pub fn create_command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new("git");
-        command.args(arguments).current_dir(self.get_path()).env_clear();
-        command.env("PATH", std::env::var_os("PATH").unwrap()).env("HOME", self.get_path());
+        // After `env_clear`, `spawn` forks instead of using `posix_spawn`, which stalls all tests of this process.
+        for (name, _) in std::env::vars_os().filter(|(name, _)| name != "PATH") {
+            command.env_remove(name);
+        }
+        command.args(arguments).current_dir(self.get_path()).env("HOME", self.get_path());
         command.env("GIT_CEILING_DIRECTORIES", self.get_path().parent().unwrap());
         command
             .env("GIT_HTTP_LOW_SPEED_LIMIT", "1")

@@ -153,7 +153,12 @@ impl GitDirectory {
     pub fn try_git(&self, arguments: &str, input: &[u8]) -> Output {
         let mut input_file = tempfile::tempfile().unwrap();
         input_file.write_all(input).and_then(|()| io::Seek::rewind(&mut input_file)).unwrap();
-        Command::new("git")
+        let mut command = Command::new("git");
+        // After `env_clear`, `spawn` forks instead of using `posix_spawn`, which stalls all tests of this process.
+        for (name, _) in std::env::vars_os().filter(|(name, _)| name != "PATH") {
+            command.env_remove(name);
+        }
+        command
             .args([
                 "-c",
                 "user.name=Test",
@@ -165,8 +170,6 @@ impl GitDirectory {
             .args(["-c", "transfer.unpackLimit=1", "-c", "maintenance.auto=false", "-c", "core.fsync=none"])
             .args(arguments.split_whitespace())
             .current_dir(self.get_path())
-            .env_clear()
-            .env("PATH", std::env::var_os("PATH").unwrap())
             .env("GIT_CONFIG_NOSYSTEM", "1")
             .stdin(Stdio::from(input_file))
             .output()
