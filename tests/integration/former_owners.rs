@@ -142,3 +142,44 @@ fn purged_receipt_survives_a_seat_copy_and_the_loss_of_two_replicas() {
     assert_eq!(send_commit(WEST_2).expect_status(200).text, expected);
     assert!(remote.list_refs(WEST_2).is_empty());
 }
+
+/// B1042
+#[test]
+fn ended_token_gets_only_the_results_that_precede_its_end() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    let send_commit = |sender: &Remote, key: &str| {
+        let commit = build_file_commit(&format!("refs/heads/{key}"), None, "file");
+        send_keyed(sender, WEST_1, key, "POST", "/commits", &commit)
+    };
+    let mut agents = Vec::new();
+    let steps = [("first", "POST", "/undelete"), ("undeleted", "PUT", ""), ("recreated", "PUT", "")];
+    for (key, method, suffix) in steps {
+        let agent = remote.issue_token(&["refs/*"], 600);
+        send_commit(&agent, key).expect_status(201);
+        agents.push(agent);
+        remote.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
+        let response = remote.call_api(EAST_1, method, suffix, &json!({}));
+        assert!(response.status < 300, "key={key}, text={}", response.text);
+    }
+    remote.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
+    let list_statuses = |sender| steps.map(|(key, ..)| send_commit(sender, key).status);
+    assert_eq!(
+        Vec::from_iter(agents.iter().chain([&remote]).map(list_statuses)),
+        [[200, 404, 404], [200, 200, 404], [404, 404, 200], [200, 200, 200]]
+    );
+}
+
+/// B1044
+#[test]
+fn key_field_keeps_its_result_under_a_new_name_after_the_deletion() {
+    let cluster = TestCluster::get_shared();
+    let (remote, mut commit) = (cluster.create_remote(), build_file_commit(MAIN, None, "file"));
+    commit["idempotency_key"] = "field".into();
+    let renamed = cluster.open_remote(&format!("{}-renamed", remote.name));
+    let expected = remote.call_api(WEST_1, "POST", "/commits", &commit).expect_status(201).text;
+    remote.call_api(EAST_1, "POST", "/rename", &json!({"name": renamed.name})).expect_status(200);
+    assert_eq!(renamed.call_api(WEST_1, "POST", "/commits", &commit).expect_status(200).text, expected);
+    renamed.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
+    assert_eq!(renamed.call_api(WEST_1, "POST", "/commits", &commit).expect_status(200).text, expected);
+}

@@ -76,7 +76,7 @@ impl RequestIdentity {
                 )
             }
         };
-        let name_hash = repository.compute_name_hash().filter(|_| kind == ReceiptKind::KeyedLanding);
+        let naming_count = if kind == ReceiptKind::KeyedLanding { repository.get_naming_count() } else { 0 };
         Receipt {
             digest,
             oid,
@@ -84,7 +84,7 @@ impl RequestIdentity {
             time: context.estimate_cluster_time(),
             max_parent_time: None,
             kind,
-            name_hash,
+            naming_count,
         }
     }
 }

@@ -176,7 +176,7 @@ mod tests {
                 time,
                 max_parent_time: None,
                 kind: ReceiptKind::Update,
-                name_hash: None,
+                naming_count: 0,
             }
         };
         for (node, versions) in nodes.iter().zip([&[1_u64][..], &[1], &[1, 2], &[1, 2], &[1, 2]]) {

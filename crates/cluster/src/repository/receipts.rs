@@ -14,7 +14,7 @@ use super::rejected_keys::KeyCheck;
 use crate::encoding::{decode_for_update, encode_value};
 use crate::tables::registers::receipts::{
     MAX_RECEIPTS_PER_REF, RECEIPT_PREFIX, RECEIPT_RETENTION, Receipt, ReceiptKind, RequestDigest,
-    convert_to_unix_seconds, decode_receipts, hash_repository_name, list_next_evictions,
+    convert_to_unix_seconds, decode_receipts, list_next_evictions,
 };
 use crate::{Error, RefError, RefUpdate, Repository, Result, Writer};
 
@@ -123,12 +123,13 @@ fn find_final_result(
 }
 
 impl Repository {
-    /// Returns the `name_hash` of a new receipt. A node of release 0.7.0 cannot update a register that has one.
-    pub(crate) fn compute_name_hash(&self) -> Option<u32> {
-        self.repositories
-            .context
-            .has_version(ClusterVersion::V8)
-            .then(|| hash_repository_name(self.get_name()))
+    /// Returns the `naming_count` of a new receipt. A node of release 0.7.0 cannot update a register that has one above 0.
+    pub(crate) fn get_naming_count(&self) -> u32 {
+        if self.repositories.context.has_version(ClusterVersion::V8) {
+            self.entry.get_naming_count()
+        } else {
+            0
+        }
     }
 
     /// Looks for a receipt without a barrier. A receipt that is found is committed. An absence is current
@@ -193,7 +194,7 @@ impl Repository {
             time,
             max_parent_time: Some(parent_time),
             kind: ReceiptKind::Update,
-            name_hash: self.compute_name_hash(),
+            naming_count: self.get_naming_count(),
         };
         let name = build_register_name(&update.name);
         let mut rejection: Option<RefRejection> = None;
@@ -290,7 +291,7 @@ mod tests {
             time,
             max_parent_time: None,
             kind: ReceiptKind::Update,
-            name_hash: None,
+            naming_count: 0,
         };
         if decode_receipts(registers.get(&name)).unwrap().iter().any(|other| other.digest == digest) {
             return false;
@@ -336,7 +337,7 @@ mod tests {
             time,
             max_parent_time: None,
             kind: ReceiptKind::Update,
-            name_hash: None,
+            naming_count: 0,
         };
         let expiry = time + RECEIPT_RETENTION;
         assert!(
@@ -370,7 +371,7 @@ mod tests {
             time,
             max_parent_time: None,
             kind: ReceiptKind::Update,
-            name_hash: None,
+            naming_count: 0,
         };
         let receipts = vec![receipt; size.div_ceil(encode_value(&receipt).len())];
         Command { name, expected: None, new: Some(Value::Data(encode_value(&receipts).into())) }

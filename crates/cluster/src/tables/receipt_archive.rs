@@ -85,7 +85,7 @@ pub(crate) fn add_rejection(batch: &mut StateBatch, digest: RequestDigest, conte
         time,
         max_parent_time: None,
         kind: ReceiptKind::Rejection,
-        name_hash: None,
+        naming_count: 0,
     };
     let observed_at = context.get_running_time();
     ArchiveEntry { position: REJECTION_POSITION, receipt, observed_at, purged_receipts: Vec::new() }
@@ -303,7 +303,7 @@ mod tests {
                     time,
                     max_parent_time: None,
                     kind: ReceiptKind::Update,
-                    name_hash: None,
+                    naming_count: 0,
                 };
                 let position = ArchivePosition { register_hash: 0, version };
                 let observed_at = build_start_time(

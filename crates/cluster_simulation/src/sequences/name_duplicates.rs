@@ -96,7 +96,7 @@ async fn execute_attempt(
     };
     let receipt = match repositories.open_repository(name, 0).await {
         Err(Error::RepositoryNotFound(_)) => {
-            repositories.finalize_missing_repository(name, &write, Some(credential.into())).await?
+            repositories.finalize_missing_repository(name, &write, None, Some(credential.into())).await?
         }
         result => {
             let (repository, writer) = (result?, Writer::new(credential, None));

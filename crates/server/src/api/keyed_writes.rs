@@ -88,11 +88,17 @@ pub(crate) async fn find_former_result(
         // The request has no key, or it is malformed or forbidden in every repository.
         _ => return Ok(None),
     };
+    let token_key = call.claims.get_token_key();
+    // Release 0.1.0 has issued tokens that are valid for no repository.
+    if token_key.is_none() && call.claims.get_repository_name().is_some() {
+        return Ok(None);
+    }
     // No later repository would search for that rejection.
     let request = (!write.ignores_former_owners)
         .then(|| CatalogRequest { ignores_receipt_limit: call.claims.is_admin(), ..call.credential.into() });
     let repositories = &call.server.cluster.repositories;
-    let Some(receipt) = repositories.finalize_missing_repository(name, &write, request).await? else {
+    let Some(receipt) = repositories.finalize_missing_repository(name, &write, token_key, request).await?
+    else {
         return Ok(None);
     };
     repositories.check_revocation(call.credential, Some(name)).await?;

@@ -136,6 +136,14 @@ impl Claims {
         }
     }
 
+    /// Returns the key of the repository of a token for one.
+    pub fn get_token_key(&self) -> Option<&RepositoryKey> {
+        match &self.grant {
+            Grant::Repository { key, .. } => key.as_ref(),
+            Grant::Admin | Grant::Service(_) => None,
+        }
+    }
+
     /// Returns the owners all of whose repositories the token covers, or `None` for all owners.
     pub fn get_owners(&self) -> Option<&[String]> {
         match &self.grant {

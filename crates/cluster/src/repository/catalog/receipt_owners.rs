@@ -27,8 +27,8 @@ use super::{CACHED_NAME_COUNT, MAX_ATTEMPT_COUNT, build_contention_error};
 use crate::replica_host::register::{ReadRegister, SwapRegister};
 use crate::rpc::{Rpc, RpcResult};
 use crate::tables::receipt_archive::{build_rejection_key, find_stored_receipts};
-use crate::tables::registers::catalog::PendingReceipt;
-use crate::tables::registers::receipts::{OWNERS_NAME, decode_receipts, hash_repository_name};
+use crate::tables::registers::catalog::{PendingReceipt, decode_naming_count};
+use crate::tables::registers::receipts::{OWNERS_NAME, decode_receipts};
 use crate::{Credential, Error, KeyedWrite, Receipt, Repositories, Repository, RequestDigest, Result};
 
 const MAX_OWNER_COUNT: usize = 16;
@@ -45,6 +45,9 @@ pub(crate) struct ReceiptOwner {
     /// When the next owner has recorded itself, or for the catalog entry the time of its last rejection. It can only
     /// delay the expiry.
     end_time: Option<SystemTime>,
+    /// That of the repository when it has last recorded itself. A receipt with a higher one was stored under another name.
+    #[serde(with = "refquorum_types::added_field")]
+    naming_count: u32,
 }
 
 #[cfg(test)]
@@ -114,16 +117,23 @@ impl Repository {
         if owners.is_empty() || write.ignores_former_owners {
             return Ok(None);
         }
-        Box::pin(repositories.search_owners(self.get_name(), &owners, write)).await
+        let (receipts, has_rejection) = Box::pin(repositories.search_owners(&owners, write)).await?;
+        // A receipt takes precedence, because an attempt stores its rejection before it knows of a commit.
+        let receipt = receipts.into_iter().next();
+        Ok(receipt.map(FormerAttempt::Committed).or(has_rejection.then_some(FormerAttempt::Rejected)))
     }
 
     /// Returns the other owners.
     async fn record_receipt_owner(&self, credential: Credential) -> Result<Vec<ReceiptOwner>> {
         let (repositories, name, repository) = (&self.repositories, self.get_name(), self.get_id());
+        let naming_count = self.get_naming_count();
         self.confirm_root().await?;
         for _ in 0..MAX_ATTEMPT_COUNT {
             let (expected, mut owners) = repositories.read_owners(name).await?;
-            if owners.first().is_some_and(|owner| owner.repository == *repository) {
+            if owners
+                .first()
+                .is_some_and(|owner| owner.repository == *repository && owner.naming_count >= naming_count)
+            {
                 return Ok(owners.split_off(1));
             }
             if !owners.is_empty() {
@@ -133,7 +143,7 @@ impl Repository {
             let now = repositories.context.estimate_cluster_time();
             owners.retain(|owner| owner.repository != *repository);
             owners.iter_mut().for_each(|owner| owner.end_time = owner.end_time.or(Some(now)));
-            owners.insert(0, ReceiptOwner { repository: repository.clone(), end_time: None });
+            owners.insert(0, ReceiptOwner { repository: repository.clone(), end_time: None, naming_count });
             if repositories.swap_owners(credential, name, expected, &mut owners).await? {
                 return Ok(owners.split_off(1));
             }
@@ -209,7 +219,7 @@ impl Repositories {
             let end_time = Some(now + Duration::from_nanos(is_unchanged.into()));
             // The first owner may still have the name, so it keeps its index and its `end_time`.
             owners.retain(|owner| owner.repository != catalog_id);
-            owners.push(ReceiptOwner { repository: catalog_id.clone(), end_time });
+            owners.push(ReceiptOwner { repository: catalog_id.clone(), end_time, naming_count: 0 });
             if self.swap_owners(credential, name, expected, &mut owners).await? {
                 return Ok(());
             }
@@ -219,20 +229,29 @@ impl Repositories {
 
     /// Returns the receipt of `write`, which has found no repository of `name`, if an attempt has committed. With
     /// `rejecting_request`, a result of `None` is final for all attempts, and otherwise for those that name one repository.
+    /// With `token_key`, it finds only the receipts that the repository of that key has stored until the key's end.
     pub async fn finalize_missing_repository(
         self: &Arc<Self>,
         name: &RepositoryName,
         write: &KeyedWrite,
+        token_key: Option<&RepositoryKey>,
         rejecting_request: Option<CatalogRequest>,
     ) -> Result<Option<Receipt>> {
         if !self.context.has_version(ClusterVersion::V8) {
             return Ok(None);
         }
-        let find_receipt =
-            async || match self.search_owners(name, &self.read_owners(name).await?.1, write).await? {
-                Some(FormerAttempt::Committed(receipt)) => Result::<_>::Ok(Some(receipt)),
-                Some(FormerAttempt::Rejected) | None => Ok(None),
-            };
+        let find_receipt = async || {
+            let mut owners = self.read_owners(name).await?.1;
+            if let Some(token_key) = token_key {
+                owners = Vec::from_iter(owners.into_iter().filter_map(|owner| {
+                    Some(ReceiptOwner {
+                        naming_count: decode_naming_count(&owner.repository, token_key)?,
+                        ..owner
+                    })
+                }));
+            }
+            Result::<_>::Ok(self.search_owners(&owners, write).await?.0.first().copied())
+        };
         let (receipt, pending) =
             (find_receipt().await?, PendingReceipt { name: name.clone(), digest: write.digest });
         let Some(request) = rejecting_request.filter(|_| receipt.is_none()) else { return Ok(receipt) };
@@ -250,23 +269,18 @@ impl Repositories {
         find_receipt().await
     }
 
-    /// A receipt takes precedence, because an attempt stores its rejection before it knows of a commit.
+    /// Returns the receipts of `write` that `owners` had under the name, and whether one has a rejection of `write`.
     async fn search_owners(
         self: &Arc<Self>,
-        name: &RepositoryName,
         owners: &[ReceiptOwner],
         write: &KeyedWrite,
-    ) -> Result<Option<FormerAttempt>> {
-        let name_hash = hash_repository_name(name);
+    ) -> Result<(Vec<Receipt>, bool)> {
         let results =
             try_join_all(owners.iter().map(|owner| self.search_owner(&owner.repository, write))).await?;
-        let is_valid = |receipt: &&Receipt| receipt.name_hash.is_none_or(|hash| hash == name_hash);
-        let receipt = results.iter().flat_map(|(receipts, _)| receipts).find(is_valid);
-        let has_rejection = results.iter().any(|(_, has_rejection)| *has_rejection);
-        Ok(receipt
-            .copied()
-            .map(FormerAttempt::Committed)
-            .or(has_rejection.then_some(FormerAttempt::Rejected)))
+        let receipts = owners.iter().zip(&results).flat_map(|(owner, (receipts, _))| {
+            receipts.iter().filter(|receipt| receipt.naming_count <= owner.naming_count)
+        });
+        Ok((receipts.copied().collect(), results.iter().any(|(_, has_rejection)| *has_rejection)))
     }
 
     /// Returns the receipts of `write` in `repository`, and whether that has a rejection of `write`.

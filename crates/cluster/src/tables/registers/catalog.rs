@@ -301,6 +301,24 @@ impl CatalogEntry {
         }
         key
     }
+
+    /// Returns the number of renames and undeletions, each of which ends the repository's tokens.
+    pub(crate) fn get_naming_count(&self) -> u32 {
+        self.rename_count.saturating_add(self.undelete_count.try_into().unwrap_or(u32::MAX))
+    }
+}
+
+/// Returns the [`CatalogEntry::get_naming_count`] at which `repository` had `token_key`, or `None` for the key of another
+/// repository. Serials are random, so such a key has a result with a probability of 2^-33.
+pub(crate) fn decode_naming_count(repository: &RepositoryId, token_key: &RepositoryKey) -> Option<u32> {
+    let (RepositoryKey::Git { serial, .. }, RepositoryKey::Git { serial: token_serial, .. }) =
+        (&repository.key, token_key)
+    else {
+        return None;
+    };
+    let masks: [u8; 12] = std::array::from_fn(|index| serial[index] ^ token_serial[index]);
+    let undelete_count = u32::try_from(u64::from_le_bytes(*masks.first_chunk()?)).ok()?;
+    undelete_count.checked_add(u32::from_le_bytes(*masks.last_chunk()?))
 }
 
 /// Identifies the request that has written a root.

@@ -4,9 +4,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use refquorum_git::{ObjectKind, hash_object};
 use refquorum_replication::Value;
-use refquorum_types::{ObjectFormat, ObjectId, RefName, RepositoryName};
+use refquorum_types::{ObjectFormat, ObjectId, RefName};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Result;
 use crate::encoding::decode_value;
@@ -65,13 +64,9 @@ pub struct Receipt {
     pub(crate) max_parent_time: Option<i64>,
     #[serde(with = "refquorum_types::added_field")]
     pub(crate) kind: ReceiptKind,
-    /// Identifies the repository name of a keyed request, which its digest may not cover. Needs cluster version 8.
+    /// The renames and undeletions of the repository before a keyed request. Needs cluster version 8.
     #[serde(with = "refquorum_types::added_field")]
-    pub(crate) name_hash: Option<u32>,
-}
-
-pub(crate) fn hash_repository_name(name: &RepositoryName) -> u32 {
-    xxh3_64(name.as_str().as_bytes()) as u32
+    pub(crate) naming_count: u32,
 }
 
 impl Receipt {
