@@ -183,3 +183,44 @@ fn key_field_keeps_its_result_under_a_new_name_after_the_deletion() {
     renamed.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
     assert_eq!(renamed.call_api(WEST_1, "POST", "/commits", &commit).expect_status(200).text, expected);
 }
+
+/// B1170
+#[test]
+fn later_repository_executes_an_equal_key_field_with_a_new_header() {
+    let cluster = TestCluster::get_shared();
+    let (remote, mut commit) = (cluster.create_remote(), build_file_commit(BRANCH, None, "file"));
+    commit["idempotency_key"] = "field".into();
+    let local = GitRepository::create_empty();
+    let base = local.commit_file("base", "text");
+    let source = local.commit_file("source", "text");
+    let merge = json!({"target": MAIN, "source_oid": source, "idempotency_key": "field"});
+    let list_statuses = |key| {
+        [("/commits", &commit), ("/merges", &merge)]
+            .map(|(suffix, body)| send_keyed(&remote, WEST_1, key, "POST", suffix, body).status)
+    };
+    let replace_repository = || {
+        remote.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
+        remote.call_api(EAST_1, "PUT", "", &json!({})).expect_status(201);
+        local.run_git(&[
+            "push",
+            &remote.get_url(EAST_1),
+            &format!("{base}:{MAIN}"),
+            "HEAD:refs/heads/source",
+        ]);
+    };
+    remote.create_commit(EAST_1, &build_file_commit(BRANCH, None, "conflict"));
+    assert!(list_statuses("rejected").iter().all(|status| (400..500).contains(status)));
+    remote.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
+    assert_eq!(list_statuses("missing"), [404, 404]);
+    remote.call_api(EAST_1, "PUT", "", &json!({})).expect_status(201);
+    for key in ["first", "second"] {
+        replace_repository();
+        assert_eq!(list_statuses(key), [201, 201], "key={key}");
+        assert_eq!(list_statuses("repeated"), [200, 200], "key={key}");
+    }
+    for (key, expected) in [("first", 200), ("rejected", 422), ("missing", 422)] {
+        replace_repository();
+        assert_eq!(list_statuses(key), [expected; 2], "key={key}");
+        remote.assert_refs(&[(MAIN, &base), ("refs/heads/source", &source)]);
+    }
+}

@@ -48,6 +48,7 @@ pub async fn land_change(
         change: merge::Change { source: parse_oid(&change.source_oid), method, message, is_dry_run: false },
         old_oid: None,
         key_digest: None,
+        header_digest: None,
     };
     let writer = Writer::new(Credential::for_node(), None);
     Ok(match cluster.landings.land_change(repository, writer, request, pack, lost_nodes).await? {

@@ -288,7 +288,8 @@ fn apply_change(
     let AppliedChange { oid: new_oid, skipped_oids } =
         builder.add_change(&request.change, &source.unreplicated_oids)?;
     if !request.change.is_dry_run {
-        receipts.push(identity.build_receipt(repository, new_oid, receipts));
+        let receipt = identity.build_receipt(repository, new_oid, receipts);
+        receipts.push(Receipt { header_digest: request.header_digest, ..receipt });
     }
     Ok(Ok(match (builder.get_tip() != tip).then_some(tip) {
         old_oid if !skipped_oids.is_empty() && context.has_version(ClusterVersion::V8) => {

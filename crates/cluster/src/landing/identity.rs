@@ -24,8 +24,13 @@ pub(super) enum RequestIdentity {
 
 impl RequestIdentity {
     pub fn new(repository: &Repository, request: &LandingRequest) -> Result<Self> {
-        let LandingRequest { target, change: Change { source, method, message, .. }, old_oid, key_digest } =
-            request;
+        let LandingRequest {
+            target,
+            change: Change { source, method, message, .. },
+            old_oid,
+            key_digest,
+            ..
+        } = request;
         if let Some(digest) = key_digest {
             return Ok(Self::Keyed(*digest));
         }
@@ -85,6 +90,7 @@ impl RequestIdentity {
             max_parent_time: None,
             kind,
             naming_count,
+            header_digest: None,
         }
     }
 }

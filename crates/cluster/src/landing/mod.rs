@@ -46,6 +46,9 @@ pub struct LandingRequest {
     pub old_oid: Option<ObjectId>,
     /// Identifies a request with an idempotency key. Without one, all other fields do, except for `is_dry_run`.
     pub key_digest: Option<RequestDigest>,
+    /// See [`KeyedWrite::header_digest`](crate::KeyedWrite::header_digest). Needs cluster version 8.
+    #[serde(with = "refquorum_types::added_field")]
+    pub header_digest: Option<RequestDigest>,
 }
 
 /// Passes the changes that this node receives to their landing replicas, and lands those that it is passed.

@@ -55,7 +55,13 @@ pub(super) async fn create_main(nodes: &[TestNode]) -> (Vec<Repository>, ObjectI
 
 pub(super) fn build_request(source: ObjectId) -> LandingRequest {
     let change = Change { source, method: LandingMethod::Squash, message: None, is_dry_run: false };
-    LandingRequest { target: RefName::from_trusted(MAIN), change, old_oid: None, key_digest: None }
+    LandingRequest {
+        target: RefName::from_trusted(MAIN),
+        change,
+        old_oid: None,
+        key_digest: None,
+        header_digest: None,
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -177,6 +177,7 @@ mod tests {
                 max_parent_time: None,
                 kind: ReceiptKind::Update,
                 naming_count: 0,
+                header_digest: None,
             }
         };
         for (node, versions) in nodes.iter().zip([&[1_u64][..], &[1], &[1, 2], &[1, 2], &[1, 2]]) {

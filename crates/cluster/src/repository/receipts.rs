@@ -195,6 +195,7 @@ impl Repository {
             max_parent_time: Some(parent_time),
             kind: ReceiptKind::Update,
             naming_count: self.get_naming_count(),
+            header_digest: writer.header_digest,
         };
         let name = build_register_name(&update.name);
         let mut rejection: Option<RefRejection> = None;
@@ -292,6 +293,7 @@ mod tests {
             max_parent_time: None,
             kind: ReceiptKind::Update,
             naming_count: 0,
+            header_digest: None,
         };
         if decode_receipts(registers.get(&name)).unwrap().iter().any(|other| other.digest == digest) {
             return false;
@@ -338,6 +340,7 @@ mod tests {
             max_parent_time: None,
             kind: ReceiptKind::Update,
             naming_count: 0,
+            header_digest: None,
         };
         let expiry = time + RECEIPT_RETENTION;
         assert!(
@@ -372,6 +375,7 @@ mod tests {
             max_parent_time: None,
             kind: ReceiptKind::Update,
             naming_count: 0,
+            header_digest: None,
         };
         let receipts = vec![receipt; size.div_ceil(encode_value(&receipt).len())];
         Command { name, expected: None, new: Some(Value::Data(encode_value(&receipts).into())) }

@@ -31,9 +31,17 @@ pub struct KeyedWrite {
     pub is_landing: bool,
     /// An equal request to an earlier repository of the name was another write.
     pub ignores_former_owners: bool,
+    /// That of the header `Idempotency-Key`, if `digest` is that of the field `idempotency_key`. The field identifies the
+    /// request within one repository, and the header in the other owners of the name. Needs cluster version 8.
+    pub header_digest: Option<RequestDigest>,
 }
 
 impl KeyedWrite {
+    /// Returns the digest under which a later owner of the name searches for a rejection.
+    pub(super) fn get_rejection_digest(&self) -> RequestDigest {
+        self.header_digest.unwrap_or(self.digest)
+    }
+
     /// Returns the name of the register of receipts, which the transaction of every attempt writes.
     pub(super) fn build_register_name(&self) -> RefName {
         (if self.is_landing { build_landing_register_name } else { build_register_name })(&self.ref_name)
@@ -144,7 +152,8 @@ impl Repository {
 
     /// Afterwards, this replica has or has evicted the receipt of an attempt that has committed.
     async fn prevent_later_attempts(&self, write: &KeyedWrite, updates: &[RefUpdate]) -> Result<()> {
-        self.exchange_rejections(vec![write.digest], true).await?;
+        self.exchange_rejections([write.digest].into_iter().chain(write.header_digest).collect(), true)
+            .await?;
         let name = write.build_register_name();
         let names = updates.iter().map(|update| &update.name).chain([&name]);
         let registers = self.read_refs(Vec::from_iter(names.cloned().map(Selector::Name))).await?.0;
@@ -189,6 +198,7 @@ mod tests {
                 ref_name: name.clone(),
                 is_landing: false,
                 ignores_former_owners: false,
+                header_digest: None,
             };
             assert_eq!(repository.finalize_rejection(&write, &[update]).await.unwrap(), None);
             assert_eq!(get_version() > version, expected, "old_oid={old_oid:?}");
@@ -201,7 +211,13 @@ mod tests {
         let nodes = TestNode::start_cluster().await;
         let repository = &TestNode::create_repository(&nodes).await[0];
         let (ref_name, digest) = (RefName::from_trusted("refs/heads/a"), RequestDigest::from_bytes(b""));
-        let write = KeyedWrite { digest, ref_name, is_landing: true, ignores_former_owners: false };
+        let write = KeyedWrite {
+            digest,
+            ref_name,
+            is_landing: true,
+            ignores_former_owners: false,
+            header_digest: None,
+        };
         let name = write.build_register_name();
         let version = repository.handle.get_registers().get_version(name.as_str());
         let check = KeyCheck { digests: vec![digest], searched_register: Some((name.clone(), version)) };
@@ -231,7 +247,13 @@ mod tests {
         let result =
             repository.update_refs_once(&TestNode::build_writer(), &updates, None, digest).await.unwrap();
         assert!(matches!(result, Err((_, RefError::TooManyRefs { .. }))), "result={result:?}");
-        let write = KeyedWrite { digest, ref_name, is_landing: false, ignores_former_owners: false };
+        let write = KeyedWrite {
+            digest,
+            ref_name,
+            is_landing: false,
+            ignores_former_owners: false,
+            header_digest: None,
+        };
         assert_eq!(repository.finalize_rejection(&write, &[]).await.unwrap(), None);
     }
 }

@@ -86,6 +86,7 @@ pub(crate) fn add_rejection(batch: &mut StateBatch, digest: RequestDigest, conte
         max_parent_time: None,
         kind: ReceiptKind::Rejection,
         naming_count: 0,
+        header_digest: None,
     };
     let observed_at = context.get_running_time();
     ArchiveEntry { position: REJECTION_POSITION, receipt, observed_at, purged_receipts: Vec::new() }
@@ -304,6 +305,7 @@ mod tests {
                     max_parent_time: None,
                     kind: ReceiptKind::Update,
                     naming_count: 0,
+                    header_digest: None,
                 };
                 let position = ArchivePosition { register_hash: 0, version };
                 let observed_at = build_start_time(

@@ -93,6 +93,7 @@ async fn execute_attempt(
         ref_name,
         is_landing: false,
         ignores_former_owners: false,
+        header_digest: None,
     };
     let receipt = match repositories.open_repository(name, 0).await {
         Err(Error::RepositoryNotFound(_)) => {

@@ -43,6 +43,7 @@ async fn execute_attempt(
         ref_name: updates[0].name.clone(),
         is_landing: false,
         ignores_former_owners: false,
+        header_digest: None,
     };
     Ok(repository.update_refs_once(&writer, &updates, None, digest).await?.is_ok()
         || repository.finalize_rejection(&write, &updates).await?.is_some())
@@ -56,10 +57,16 @@ async fn execute_merge(
     oid: ObjectId,
 ) -> refquorum_cluster::Result<bool> {
     let (target, digest) = (build_target(index), RequestDigest::from_bytes(&index.to_le_bytes()));
-    let write =
-        KeyedWrite { digest, ref_name: target.clone(), is_landing: true, ignores_former_owners: false };
+    let write = KeyedWrite {
+        digest,
+        ref_name: target.clone(),
+        is_landing: true,
+        ignores_former_owners: false,
+        header_digest: None,
+    };
     let change = Change { source: oid, method: LandingMethod::Rebase, message: None, is_dry_run: false };
-    let request = LandingRequest { target, change, old_oid: None, key_digest: Some(digest) };
+    let request =
+        LandingRequest { target, change, old_oid: None, key_digest: Some(digest), header_digest: None };
     let (repository, writer) =
         (cluster.repositories.open_repository(&name, 0).await?, Writer::new(Credential::for_node(), None));
     match cluster.landings.land_change(&repository, writer, request, None, &LostNodes::default()).await {

@@ -18,6 +18,7 @@ fn build_write() -> (KeyedWrite, RefUpdate) {
         ref_name: name.clone(),
         is_landing: false,
         ignores_former_owners: false,
+        header_digest: None,
     };
     (write, RefUpdate { name, old_oid: None, new_oid: None })
 }

@@ -8,8 +8,7 @@ use bytes::Bytes;
 use http::{Method, Request, StatusCode};
 use http_body_util::BodyExt;
 use refquorum_cluster::{
-    Error as ClusterError, Forwarded, KeyedWrite, Pin, RefError, RefUpdate, Repository, RequestDigest,
-    Selector,
+    Error as ClusterError, Forwarded, KeyedWrite, Pin, RefError, RefUpdate, Repository, Selector,
 };
 use refquorum_git::object::{FileMode, Signature};
 use refquorum_git::trailers::add_trailer;
@@ -20,14 +19,13 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::json_object::JsonObject;
-use super::keyed_writes::{KeyedResult, build_write, confirm_repetition, run_keyed_write};
+use super::keyed_writes::{KeyedResult, confirm_repetition, identify_request, run_keyed_write};
 use super::refs::{apply_transaction, apply_transaction_once};
 use super::revisions::{pin_all_objects, pin_object};
 use super::{parse_oid_field, parse_ref_name, quote_input};
 use crate::audit_log::annotate_request;
 use crate::call::Call;
 use crate::error::{Error, Result};
-use crate::idempotency::check_key;
 use crate::proxy::forward_call;
 use crate::response::{Response, build_json_response};
 use crate::token::get_unix_milliseconds;
@@ -174,7 +172,7 @@ pub(crate) async fn create_commit(call: &Call<'_>, repository: &Repository) -> R
     let (request, name, write) = parse_request(call).await?;
     let format = repository.get_object_format();
     let old_oid = parse_oid_field(format, "old_oid", request.old_oid.as_deref())?;
-    let attempt = apply_request(call, repository, &name, request, write.as_ref().map(|write| write.digest));
+    let attempt = apply_request(call, repository, &name, request, write.as_ref());
     let result = match &write {
         None => attempt.await,
         Some(write) => {
@@ -213,15 +211,7 @@ pub(super) async fn parse_request(
     let request: CreateCommitRequest = call.parse_json().await?;
     let name = parse_ref_name(&request.r#ref)?;
     call.claims.check_write(&name)?;
-    let mut digest = call.compute_digest().await?;
-    if let Some(key) = &request.idempotency_key {
-        check_key("idempotency_key", key.as_bytes())?;
-        // Duplicates by the header are also duplicates by the field.
-        digest = Some(RequestDigest::from_bytes(
-            &serde_json::to_vec(&request).expect("a request has only string keys"),
-        ));
-    }
-    let write = digest.map(|digest| build_write(call, digest, &name));
+    let write = identify_request(call, &request, request.idempotency_key.as_deref(), &name).await?;
     Ok((request, name, write))
 }
 
@@ -231,7 +221,7 @@ async fn apply_request(
     repository: &Repository,
     name: &RefName,
     request: CreateCommitRequest,
-    digest: Option<RequestDigest>,
+    write: Option<&KeyedWrite>,
 ) -> Result<KeyedResult<(ObjectId, ObjectId)>> {
     let parse_field = |field, value: &Option<String>| {
         parse_oid_field(repository.get_object_format(), field, value.as_deref())
@@ -250,11 +240,11 @@ async fn apply_request(
     let commit @ BuiltCommit { oid, tree, .. } =
         call.server.blocking_tasks.run_commit_task(repository.get_id(), build_pack).await?;
     let update = RefUpdate { name: name.clone(), old_oid, new_oid: Some(oid) };
-    let Some(digest) = digest else {
+    let Some(write) = write else {
         apply_transaction(call, repository, &[update], Some(PackData::Memory(commit.pack))).await?;
         return Ok(KeyedResult::Executed((oid, tree)));
     };
-    Ok(match apply_transaction_once(call, repository, &[update], Some(commit), digest).await? {
+    Ok(match apply_transaction_once(call, repository, &[update], Some(commit), write).await? {
         KeyedResult::Executed(()) => KeyedResult::Executed((oid, tree)),
         KeyedResult::Repeated(receipt) => KeyedResult::Repeated(receipt),
     })

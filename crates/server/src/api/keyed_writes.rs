@@ -4,13 +4,14 @@ use http::StatusCode;
 use refquorum_cluster::{
     CatalogRequest, FormerAttempt, KeyedWrite, Receipt, RefError, RefUpdate, Repository, RequestDigest,
 };
-use refquorum_types::{RefName, RepositoryName};
+use refquorum_types::{ClusterVersion, RefName, RepositoryName};
+use serde::Serialize;
 
 use super::{commits, merges, refs};
 use crate::audit_log::{NoEffect, annotate_request};
 use crate::call::Call;
 use crate::error::{Error, Result};
-use crate::idempotency::IDEMPOTENCY_KEY_HEADER;
+use crate::idempotency::{IDEMPOTENCY_KEY_HEADER, check_key};
 use crate::response::Response;
 use crate::route::RepositoryRoute;
 
@@ -24,7 +25,33 @@ pub(super) enum KeyedResult<T> {
 pub(super) fn build_write(call: &Call<'_>, digest: RequestDigest, ref_name: &RefName) -> KeyedWrite {
     let ignores_former_owners = !call.head.headers.contains_key(IDEMPOTENCY_KEY_HEADER)
         || call.claims.get_repository_name().is_some();
-    KeyedWrite { digest, ref_name: ref_name.clone(), is_landing: false, ignores_former_owners }
+    KeyedWrite {
+        digest,
+        ref_name: ref_name.clone(),
+        is_landing: false,
+        ignores_former_owners,
+        header_digest: None,
+    }
+}
+
+/// Identifies a commit or a merge, unless it has no key. `field_key` is the field `idempotency_key` of `request`.
+pub(super) async fn identify_request(
+    call: &Call<'_>,
+    request: &(impl Serialize + Sync),
+    field_key: Option<&str>,
+    ref_name: &RefName,
+) -> Result<Option<KeyedWrite>> {
+    let header_digest = call.compute_digest().await?;
+    let Some(key) = field_key else {
+        return Ok(header_digest.map(|digest| build_write(call, digest, ref_name)));
+    };
+    check_key("idempotency_key", key.as_bytes())?;
+    // Duplicates by the header are also duplicates by the field.
+    let digest =
+        RequestDigest::from_bytes(&serde_json::to_vec(request).expect("a request has only string keys"));
+    // A node of release 0.7.0 cannot update a register whose receipt has that digest.
+    let header_digest = header_digest.filter(|_| call.server.cluster.context.has_version(ClusterVersion::V8));
+    Ok(Some(KeyedWrite { header_digest, ..build_write(call, digest, ref_name) }))
 }
 
 /// Runs `attempt` unless an earlier owner of the name has decided `write`, and makes a rejection final. The token must

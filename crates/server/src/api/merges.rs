@@ -7,12 +7,11 @@ use refquorum_types::{ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::keyed_writes::{KeyedResult, build_write, run_keyed_write};
+use super::keyed_writes::{KeyedResult, identify_request, run_keyed_write};
 use super::{parse_oid_field, parse_ref_name};
 use crate::audit_log::{NoEffect, annotate_request};
 use crate::call::Call;
 use crate::error::{Error, Result};
-use crate::idempotency::check_key;
 use crate::response::{Response, build_json_response};
 use crate::token::redact_tokens;
 
@@ -127,7 +126,8 @@ pub(crate) async fn create_merge(call: &Call<'_>, repository: &Repository) -> Re
         entry.set_update(&target, old_oid, source);
     });
     repository.check_current()?;
-    let request = LandingRequest { target: target.clone(), change, old_oid, key_digest };
+    let header_digest = write.as_ref().and_then(|write| write.header_digest);
+    let request = LandingRequest { target: target.clone(), change, old_oid, key_digest, header_digest };
     let (landings, lost_nodes) = (&call.server.cluster.landings, &call.failover.lost_nodes);
     let attempt = async {
         let result = landings.land_change(repository, call.build_writer(), request, None, lost_nodes).await?;
@@ -171,18 +171,10 @@ async fn parse_request(call: &Call<'_>) -> Result<ParsedMerge> {
     })?;
     call.claims.check_land(&target)?;
     let is_dry_run = request.dry_run.take().unwrap_or(false);
-    let mut key_digest = call.compute_digest().await?;
-    if let Some(key) = &request.idempotency_key {
-        check_key("idempotency_key", key.as_bytes())?;
-        // Duplicates by the header are also duplicates by the field.
-        key_digest = Some(RequestDigest::from_bytes(
-            &serde_json::to_vec(&request).expect("a request has only string keys"),
-        ));
-    }
+    let write = identify_request(call, &request, request.idempotency_key.as_deref(), &target).await?;
+    let key_digest = write.as_ref().map(|write| write.digest);
     // The rejection of a dry run does not bind the merge that has the same key.
-    let write = key_digest
-        .filter(|_| !is_dry_run)
-        .map(|digest| KeyedWrite { is_landing: true, ..build_write(call, digest, &target) });
+    let write = write.filter(|_| !is_dry_run).map(|write| KeyedWrite { is_landing: true, ..write });
     Ok(ParsedMerge { request, target, is_dry_run, key_digest, write })
 }
 

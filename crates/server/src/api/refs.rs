@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use http::StatusCode;
-use refquorum_cluster::{KeyedWrite, RefError, RefUpdate, Repository, RequestDigest, Selector};
+use refquorum_cluster::{KeyedWrite, RefError, RefUpdate, Repository, Selector};
 use refquorum_git::{BuiltCommit, PackData, Reservation};
 use refquorum_types::{ObjectId, RefName, RefTarget};
 use serde::{Deserialize, Serialize};
@@ -209,7 +209,7 @@ pub(crate) async fn update_refs(call: &Call<'_>, repository: &Repository) -> Res
         None => apply_transaction(call, repository, &updates, None).await?,
         Some(digest) => {
             let write = build_write(call, digest, &updates[0].name);
-            let attempt = apply_transaction_once(call, repository, &updates, None, digest);
+            let attempt = apply_transaction_once(call, repository, &updates, None, &write);
             run_keyed_write(call, repository, &write, &updates, attempt).await?;
         }
     }
@@ -239,10 +239,12 @@ pub(super) async fn apply_transaction_once(
     repository: &Repository,
     updates: &[RefUpdate],
     commit: Option<BuiltCommit>,
-    digest: RequestDigest,
+    write: &KeyedWrite,
 ) -> Result<KeyedResult<()>> {
     annotate_request(call.head, |entry| entry.set_ref_updates(updates));
-    match repository.update_refs_once(&call.build_writer(), updates, commit, digest).await? {
+    let mut writer = call.build_writer();
+    writer.header_digest = write.header_digest;
+    match repository.update_refs_once(&writer, updates, commit, write.digest).await? {
         Ok(receipt) => Ok(receipt.map_or(KeyedResult::Executed(()), KeyedResult::Repeated)),
         Err((index, error)) => Err(Error::from_ref_error(&updates[index].name, &error)),
     }

@@ -87,7 +87,13 @@ pub(super) async fn land_push(
     check_options(request)?;
     let message = find_option(request, "message")?.map(str::to_owned);
     let change = build_change(source, find_option(request, "method")?, message)?;
-    let landing = LandingRequest { target: target.clone(), change, old_oid: None, key_digest: None };
+    let landing = LandingRequest {
+        target: target.clone(),
+        change,
+        old_oid: None,
+        key_digest: None,
+        header_digest: None,
+    };
     let (landings, pack) = (&call.server.cluster.landings, Some(upload.take_pack(call.server).await?.0));
     let lost_nodes = &call.failover.lost_nodes;
     let result = landings.land_change(repository, call.build_writer(), landing, pack, lost_nodes).await?;

@@ -75,6 +75,9 @@ pub(crate) struct SearchFormerOwner {
     repository: RepositoryId,
     register_name: RefName,
     digest: RequestDigest,
+    /// Replaces `digest` for the mark.
+    #[serde(with = "refquorum_types::added_field")]
+    header_digest: Option<RequestDigest>,
 }
 
 impl Rpc for SearchFormerOwner {
@@ -86,8 +89,9 @@ impl Rpc for SearchFormerOwner {
         // A voter of a purge still has the register, or has archived it.
         let search_replica = || {
             let (register_name, digest) = (self.register_name.clone(), self.digest);
+            let mark_key = build_rejection_key(self.header_digest.unwrap_or(digest));
             repositories.replicas.read_as_voter(&self.repository, move |replica| {
-                let mark = replica.storage.get_state(replica.repository, &build_rejection_key(digest))?;
+                let mark = replica.storage.get_state(replica.repository, &mark_key)?;
                 Ok((find_stored_receipts(replica, &register_name, digest)?, mark.is_some()))
             })
         };
@@ -119,7 +123,7 @@ impl Repository {
         }
         let (receipts, has_rejection) = Box::pin(repositories.search_owners(&owners, write)).await?;
         // A receipt takes precedence, because an attempt stores its rejection before it knows of a commit.
-        let receipt = receipts.into_iter().next();
+        let receipt = receipts.into_iter().find(|receipt| receipt.header_digest == write.header_digest);
         Ok(receipt.map(FormerAttempt::Committed).or(has_rejection.then_some(FormerAttempt::Rejected)))
     }
 
@@ -252,10 +256,10 @@ impl Repositories {
             }
             Result::<_>::Ok(self.search_owners(&owners, write).await?.0.first().copied())
         };
-        let (receipt, pending) =
-            (find_receipt().await?, PendingReceipt { name: name.clone(), digest: write.digest });
+        let digest = write.get_rejection_digest();
+        let (receipt, pending) = (find_receipt().await?, PendingReceipt { name: name.clone(), digest });
         let Some(request) = rejecting_request.filter(|_| receipt.is_none()) else { return Ok(receipt) };
-        self.start_receipt_sweep(CatalogRequest { digest: Some(write.digest), ..request }, name)?;
+        self.start_receipt_sweep(CatalogRequest { digest: Some(digest), ..request }, name)?;
         self.record_entry_as_owner(request.credential, name).await?;
         if let ReceiptState::Absent { registers_size } = self.read_receipt(&pending, &[]).await? {
             self.check_receipt_limit(request, name, registers_size)?;
@@ -292,15 +296,22 @@ impl Repositories {
         let read_register =
             |name| self.replicas.read_register(ReadRegister { repository: repository.clone(), name });
         if let RepositoryKey::CatalogEntry(_) = repository.key {
-            return Ok((Vec::new(), read_register(write.digest.build_register_name()).await?.is_some()));
+            return Ok((
+                Vec::new(),
+                read_register(write.get_rejection_digest().build_register_name()).await?.is_some(),
+            ));
         }
         // The voters may not have applied the last commit, which only a read of the register is certain to return.
         let register_name = write.build_register_name();
         let bytes = read_register(register_name.clone()).await?;
         let mut receipts = decode_receipts(bytes.clone().map(Value::Data).as_ref())?;
         let read = ReadRegister { repository: repository.clone(), name: register_name.clone() };
-        let request =
-            SearchFormerOwner { repository: repository.clone(), register_name, digest: write.digest };
+        let request = SearchFormerOwner {
+            repository: repository.clone(),
+            register_name,
+            digest: write.digest,
+            header_digest: write.header_digest,
+        };
         let responses = self
             .call_majority(repository.group, request, "searched an earlier repository of the name")
             .await?;

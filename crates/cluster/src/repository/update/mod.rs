@@ -71,6 +71,8 @@ pub struct Writer {
     /// That of the commands of a push that follows an advertisement, and that its HTTP library may send twice. Its outcome
     /// is unknown if the token has committed an equal push, unless it has got an advertisement of the old values since.
     pub push_digest: Option<RequestDigest>,
+    /// The [`KeyedWrite::header_digest`](crate::KeyedWrite::header_digest) for the receipt of a keyed update.
+    pub header_digest: Option<RequestDigest>,
     /// Replaces the credential's token in the history and in events, for an update on behalf of several tokens.
     pub actor_override: Option<Option<Arc<Actor>>>,
     /// Validates a pack that is too large for an async worker.
@@ -91,6 +93,7 @@ impl Writer {
             is_import: false,
             is_admin: false,
             push_digest: None,
+            header_digest: None,
             actor_override: None,
             validation_pool: BlockingPool::LowPriority,
         }
