@@ -224,3 +224,29 @@ fn later_repository_executes_an_equal_key_field_with_a_new_header() {
         remote.assert_refs(&[(MAIN, &base), ("refs/heads/source", &source)]);
     }
 }
+
+/// B1045
+#[test]
+fn keyed_write_keeps_its_outcome_in_a_repository_with_another_object_format() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    let base = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "base"));
+    let source = remote.create_commit(EAST_1, &build_file_commit(MAIN, Some(&base), "source"));
+    let requests = [
+        ("/ref-transactions", json!({"updates": [{"name": BRANCH, "old_oid": null, "new_oid": base}]})),
+        ("/merges", json!({"target": BRANCH, "source_oid": source})),
+        ("/commits", build_file_commit(MAIN, Some(&source), "file")),
+    ];
+    let send_requests = |key| {
+        requests.each_ref().map(|(suffix, body)| send_keyed(&remote, WEST_1, key, "POST", suffix, body))
+    };
+    let expected = send_requests("committed").map(|response| (200, response.text));
+    let renamed = cluster.open_remote(&format!("{}-renamed", remote.name));
+    remote.call_api(EAST_1, "POST", "/rename", &json!({"name": renamed.name})).expect_status(200);
+    remote.call_api(EAST_1, "PUT", "", &json!({"object_format": "sha256"})).expect_status(201);
+    assert_eq!(send_requests("committed").map(|response| (response.status, response.text)), expected);
+    assert_eq!(send_requests("rejected").map(|response| response.status), [422; 3]);
+    remote.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
+    renamed.call_api(EAST_1, "POST", "/rename", &json!({"name": remote.name})).expect_status(200);
+    assert_eq!(send_requests("rejected").map(|response| response.status), [422; 3]);
+}

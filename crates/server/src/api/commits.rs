@@ -171,7 +171,8 @@ pub(crate) async fn create_commit(call: &Call<'_>, repository: &Repository) -> R
     call.confirm_header_version(repository).await?;
     let (request, name, write) = parse_request(call).await?;
     let format = repository.get_object_format();
-    let old_oid = parse_oid_field(format, "old_oid", request.old_oid.as_deref())?;
+    // The attempt rejects an invalid value, which an earlier repository with another object format may have accepted.
+    let old_oid = parse_oid_field(format, "old_oid", request.old_oid.as_deref()).unwrap_or(None);
     let attempt = apply_request(call, repository, &name, request, write.as_ref());
     let result = match &write {
         None => attempt.await,

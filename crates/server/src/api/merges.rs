@@ -117,20 +117,21 @@ pub(crate) fn convert_result(
 pub(crate) async fn create_merge(call: &Call<'_>, repository: &Repository) -> Result<Response> {
     call.confirm_header_version(repository).await?;
     let ParsedMerge { request, target, is_dry_run, key_digest, write } = parse_request(call).await?;
-    let parse_field = |field, value| parse_oid_field(repository.get_object_format(), field, value);
-    let source = parse_field("source_oid", Some(&request.source_oid))?.expect("the value is present");
-    let old_oid = parse_field("old_oid", request.old_oid.as_deref())?;
-    let change = Change { is_dry_run, ..build_change(source, request.method.as_deref(), request.message)? };
-    annotate_request(call.head, |entry| {
-        entry.no_effect = is_dry_run.then_some(NoEffect::DryRun);
-        entry.set_update(&target, old_oid, source);
+    let header_digest = write.as_ref().and_then(|write| write.header_digest);
+    // The attempt rejects an invalid oid, which an earlier repository with another object format may have accepted.
+    let request = parse_change(repository, request).map(|(change, old_oid)| {
+        annotate_request(call.head, |entry| {
+            entry.no_effect = is_dry_run.then_some(NoEffect::DryRun);
+            entry.set_update(&target, old_oid, change.source);
+        });
+        let change = Change { is_dry_run, ..change };
+        LandingRequest { target: target.clone(), change, old_oid, key_digest, header_digest }
     });
     repository.check_current()?;
-    let header_digest = write.as_ref().and_then(|write| write.header_digest);
-    let request = LandingRequest { target: target.clone(), change, old_oid, key_digest, header_digest };
     let (landings, lost_nodes) = (&call.server.cluster.landings, &call.failover.lost_nodes);
     let attempt = async {
-        let result = landings.land_change(repository, call.build_writer(), request, None, lost_nodes).await?;
+        let result =
+            landings.land_change(repository, call.build_writer(), request?, None, lost_nodes).await?;
         convert_result(&target, result).map(KeyedResult::Executed)
     };
     let result = match write {
@@ -146,6 +147,14 @@ pub(crate) async fn create_merge(call: &Call<'_>, repository: &Repository) -> Re
     }
     let status = if old_oid.is_some() { StatusCode::CREATED } else { StatusCode::OK };
     Ok(build_merge_response(status, oid, &skipped_oids))
+}
+
+/// Returns the change of `request`, and its `old_oid`.
+fn parse_change(repository: &Repository, request: MergeRequest) -> Result<(Change, Option<ObjectId>)> {
+    let parse_field = |field, value| parse_oid_field(repository.get_object_format(), field, value);
+    let source = parse_field("source_oid", Some(&request.source_oid))?.expect("the value is present");
+    let old_oid = parse_field("old_oid", request.old_oid.as_deref())?;
+    Ok((build_change(source, request.method.as_deref(), request.message)?, old_oid))
 }
 
 pub(super) fn build_merge_response(status: StatusCode, oid: ObjectId, skipped_oids: &[ObjectId]) -> Response {

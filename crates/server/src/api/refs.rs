@@ -199,7 +199,12 @@ pub(crate) async fn update_refs(call: &Call<'_>, repository: &Repository) -> Res
         })
     };
     let parse_updates = move || request.updates.iter().map(parse_update).collect::<Result<Vec<_>>>();
-    let updates = call.server.blocking_tasks.run_sized_task(call.body.len(), parse_updates).await?;
+    let updates = match call.server.blocking_tasks.run_sized_task(call.body.len(), parse_updates).await {
+        Err(error) if error.is_rejection() => {
+            return Box::pin(reject_transaction(call, repository, error)).await;
+        }
+        result => result?,
+    };
     if updates.is_empty() {
         return Err(Error::from_invalid("updates is empty"));
     }
@@ -214,6 +219,20 @@ pub(crate) async fn update_refs(call: &Call<'_>, repository: &Repository) -> Res
         }
     }
     Ok(build_transaction_response(updates.len()))
+}
+
+/// Answers a transaction that `repository` cannot parse. An earlier one with another object format may have committed it.
+async fn reject_transaction(call: &Call<'_>, repository: &Repository, error: Error) -> Result<Response> {
+    call.confirm_header_version(repository).await?;
+    let (write, ref_count) = match identify_transaction(call).await {
+        Ok(Some(identity)) => identity,
+        Err(refusal) if !refusal.is_rejection() => return Err(refusal),
+        // The request has no key, or it is malformed or forbidden in every repository.
+        _ => return Err(error),
+    };
+    repository.check_current()?;
+    run_keyed_write::<()>(call, repository, &write, &[], async { Err(error) }).await?;
+    Ok(build_transaction_response(ref_count))
 }
 
 /// Returns the identity and the number of refs of a keyed transaction, if the token permits it.
