@@ -148,6 +148,20 @@ fn stores_the_ref_for_a_token_that_may_write_it_unless_the_push_has_a_method() {
     }
 }
 
+/// B920
+#[test]
+fn rejects_a_mirror_push_that_would_keep_a_stored_ref() {
+    let cluster = TestCluster::get_shared();
+    let (remote, _, local) = create_remotes(&cluster);
+    let (oid, url) = (commit_change(&local, "file", "text"), remote.get_url(WEST_1));
+    assert!(push_change(&local, &url, &["HEAD:refs/land/main"]).0);
+    let (is_success, output) = push_change(&local, &url, &["--mirror"]);
+    assert!(!is_success && output.contains("alias of refs/land/main,"), "{output}");
+    remote.update_refs(EAST_1, &[("refs/land/main", Some(&oid), None)]).expect_status(200);
+    let (is_success, output) = push_change(&local, &url, &["--mirror"]);
+    assert!(is_success, "{output}");
+}
+
 #[test]
 fn names_the_commits_that_a_rebase_skips() {
     let cluster = TestCluster::get_shared();

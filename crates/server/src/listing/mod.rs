@@ -8,6 +8,7 @@ mod chunks;
 mod have_cache;
 mod segments;
 
+use std::borrow::Cow;
 use std::io::Write;
 
 pub(crate) use have_cache::HaveCache;
@@ -34,6 +35,7 @@ pub(crate) struct RepositoryCache {
 
 /// A push to `refs/land/BRANCH` lands on that branch.
 pub(crate) const LAND_PREFIX: &[u8] = b"refs/land/";
+const LAND_ALIAS_SUFFIX: &str = "/refquorum-stored-ref";
 /// A prefix with more refs is served from the cache.
 const MAX_UNCACHED_REF_COUNT: usize = 256;
 /// The uncached lines are charged to the memory budget in steps of this size.
@@ -57,7 +59,7 @@ impl LineFormat {
     pub fn encode_ref(self, output: &mut Vec<u8>, name: &str, target: &RefTarget) {
         match self {
             Self::Plain => receive_pack::encode_ref_line(output, name, &target.oid),
-            Self::Push => receive_pack::encode_ref_line(output, get_push_name(name), &target.oid),
+            Self::Push => receive_pack::encode_ref_line(output, &get_push_name(name), &target.oid),
             Self::PeeledV0 => upload_pack::encode_v0_ref(output, name, target),
             Self::PeeledV2 => upload_pack::encode_peeled_ref(output, name, target),
             Self::Json => {
@@ -68,9 +70,19 @@ impl LineFormat {
     }
 }
 
-/// Hides a name under `refs/land/`, because Git sends no landing whose source is or does not descend from its value.
-pub(crate) fn get_push_name(name: &str) -> &str {
-    if name.as_bytes().starts_with(LAND_PREFIX) { ".have" } else { name }
+/// Replaces a name under `refs/land/`, because Git sends no landing whose source is or does not descend from its value.
+/// No ref can be in the directory of a stored one, so the alias names none. A push that prunes tries to delete it, and fails.
+pub(crate) fn get_push_name(name: &str) -> Cow<'_, str> {
+    if name.as_bytes().starts_with(LAND_PREFIX) {
+        format!("{name}{LAND_ALIAS_SUFFIX}").into()
+    } else {
+        name.into()
+    }
+}
+
+/// Returns the name for which [`get_push_name`] returns the alias `name`.
+pub(crate) fn resolve_land_alias(name: &str) -> Option<&str> {
+    name.strip_suffix(LAND_ALIAS_SUFFIX).filter(|name| name.as_bytes().starts_with(LAND_PREFIX))
 }
 
 /// Appends `{"name":NAME,"oid":OID}`, with `"peeled_oid"` for an annotated tag.

@@ -144,7 +144,7 @@ pub(crate) async fn advertise_push(call: &Call<'_>, repository: &Repository) -> 
     let mut encode_ref =
         |output: &mut Vec<u8>, name: &str, target: &RefTarget| match std::mem::replace(&mut has_refs, true) {
             true => LineFormat::Push.encode_ref(output, name, target),
-            false => encode_advertisement_start(output, format, Some((get_push_name(name), &target.oid))),
+            false => encode_advertisement_start(output, format, Some((&get_push_name(name), &target.oid))),
         };
     for pattern in listed_scope.get_patterns() {
         match pattern {

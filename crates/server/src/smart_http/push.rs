@@ -33,6 +33,7 @@ use crate::audit_log::annotate_request;
 use crate::body::RequestBody;
 use crate::call::{Call, MAX_ATTEMPT_COUNT, Origin, confirm_answer, redirect_after_damage};
 use crate::error::{Error, Result};
+use crate::listing::resolve_land_alias;
 use crate::metrics::PushOutcome;
 use crate::proxy::forward_call;
 use crate::response::{Response, build_ok_response, build_response, disable_keep_alive};
@@ -369,7 +370,12 @@ fn format_rejection(name: &RefName, error: &RefError) -> String {
     let cause = match (expected, actual) {
         (Some(expected), Some(actual)) => format!("is at {actual} but expected {expected}"),
         (None, Some(actual)) => format!("reference already exists at {actual}"),
-        (_, None) => format!("unable to resolve reference '{name}'"),
+        (_, None) => match resolve_land_alias(name.as_str()) {
+            Some(stored_name) => {
+                format!("it is an alias of {stored_name}, which only the API can update or delete")
+            }
+            None => format!("unable to resolve reference '{name}'"),
+        },
     };
     format!("stale ref: cannot lock ref '{name}': {cause}")
 }
