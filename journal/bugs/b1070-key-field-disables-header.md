@@ -5,5 +5,5 @@
 - **Symptom:** A commit with both `Idempotency-Key` and `idempotency_key` committed again in a later repository of the name.
 - **Cause:** The presence of the field bound the request to one repository.
 - **Fix:** The absence of the header does.
-- **Remainder,** found by an independent reader (a model): The digest of such a request is that of the field, so a new header with the old field gets the result of the earlier repository.
+- **Remainder:** [B1170](b1170-new-header-with-old-key-field.md).
 - **Tests:** `former_owners::header_covers_a_later_repository_also_beside_the_key_field`.
