@@ -142,3 +142,111 @@ fn purged_receipt_survives_a_seat_copy_and_the_loss_of_two_replicas() {
     assert_eq!(send_commit(WEST_2).expect_status(200).text, expected);
     assert!(remote.list_refs(WEST_2).is_empty());
 }
+
+/// B1042
+#[test]
+fn ended_token_gets_only_the_results_that_precede_its_end() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    let send_commit = |sender: &Remote, key: &str| {
+        let commit = build_file_commit(&format!("refs/heads/{key}"), None, "file");
+        send_keyed(sender, WEST_1, key, "POST", "/commits", &commit)
+    };
+    let mut agents = Vec::new();
+    let steps = [("first", "POST", "/undelete"), ("undeleted", "PUT", ""), ("recreated", "PUT", "")];
+    for (key, method, suffix) in steps {
+        let agent = remote.issue_token(&["refs/*"], 600);
+        send_commit(&agent, key).expect_status(201);
+        agents.push(agent);
+        remote.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
+        let response = remote.call_api(EAST_1, method, suffix, &json!({}));
+        assert!(response.status < 300, "key={key}, text={}", response.text);
+    }
+    remote.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
+    let list_statuses = |sender| steps.map(|(key, ..)| send_commit(sender, key).status);
+    assert_eq!(
+        Vec::from_iter(agents.iter().chain([&remote]).map(list_statuses)),
+        [[200, 404, 404], [200, 200, 404], [404, 404, 200], [200, 200, 200]]
+    );
+}
+
+/// B1044
+#[test]
+fn key_field_keeps_its_result_under_a_new_name_after_the_deletion() {
+    let cluster = TestCluster::get_shared();
+    let (remote, mut commit) = (cluster.create_remote(), build_file_commit(MAIN, None, "file"));
+    commit["idempotency_key"] = "field".into();
+    let renamed = cluster.open_remote(&format!("{}-renamed", remote.name));
+    let expected = remote.call_api(WEST_1, "POST", "/commits", &commit).expect_status(201).text;
+    remote.call_api(EAST_1, "POST", "/rename", &json!({"name": renamed.name})).expect_status(200);
+    assert_eq!(renamed.call_api(WEST_1, "POST", "/commits", &commit).expect_status(200).text, expected);
+    renamed.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
+    assert_eq!(renamed.call_api(WEST_1, "POST", "/commits", &commit).expect_status(200).text, expected);
+}
+
+/// B1170
+#[test]
+fn later_repository_executes_an_equal_key_field_with_a_new_header() {
+    let cluster = TestCluster::get_shared();
+    let (remote, mut commit) = (cluster.create_remote(), build_file_commit(BRANCH, None, "file"));
+    commit["idempotency_key"] = "field".into();
+    let local = GitRepository::create_empty();
+    let base = local.commit_file("base", "text");
+    let source = local.commit_file("source", "text");
+    let merge = json!({"target": MAIN, "source_oid": source, "idempotency_key": "field"});
+    let list_statuses = |key| {
+        [("/commits", &commit), ("/merges", &merge)]
+            .map(|(suffix, body)| send_keyed(&remote, WEST_1, key, "POST", suffix, body).status)
+    };
+    let replace_repository = || {
+        remote.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
+        remote.call_api(EAST_1, "PUT", "", &json!({})).expect_status(201);
+        local.run_git(&[
+            "push",
+            &remote.get_url(EAST_1),
+            &format!("{base}:{MAIN}"),
+            "HEAD:refs/heads/source",
+        ]);
+    };
+    remote.create_commit(EAST_1, &build_file_commit(BRANCH, None, "conflict"));
+    assert!(list_statuses("rejected").iter().all(|status| (400..500).contains(status)));
+    remote.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
+    assert_eq!(list_statuses("missing"), [404, 404]);
+    remote.call_api(EAST_1, "PUT", "", &json!({})).expect_status(201);
+    for key in ["first", "second"] {
+        replace_repository();
+        assert_eq!(list_statuses(key), [201, 201], "key={key}");
+        assert_eq!(list_statuses("repeated"), [200, 200], "key={key}");
+    }
+    for (key, expected) in [("first", 200), ("rejected", 422), ("missing", 422)] {
+        replace_repository();
+        assert_eq!(list_statuses(key), [expected; 2], "key={key}");
+        remote.assert_refs(&[(MAIN, &base), ("refs/heads/source", &source)]);
+    }
+}
+
+/// B1045
+#[test]
+fn keyed_write_keeps_its_outcome_in_a_repository_with_another_object_format() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    let base = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "base"));
+    let source = remote.create_commit(EAST_1, &build_file_commit(MAIN, Some(&base), "source"));
+    let requests = [
+        ("/ref-transactions", json!({"updates": [{"name": BRANCH, "old_oid": null, "new_oid": base}]})),
+        ("/merges", json!({"target": BRANCH, "source_oid": source})),
+        ("/commits", build_file_commit(MAIN, Some(&source), "file")),
+    ];
+    let send_requests = |key| {
+        requests.each_ref().map(|(suffix, body)| send_keyed(&remote, WEST_1, key, "POST", suffix, body))
+    };
+    let expected = send_requests("committed").map(|response| (200, response.text));
+    let renamed = cluster.open_remote(&format!("{}-renamed", remote.name));
+    remote.call_api(EAST_1, "POST", "/rename", &json!({"name": renamed.name})).expect_status(200);
+    remote.call_api(EAST_1, "PUT", "", &json!({"object_format": "sha256"})).expect_status(201);
+    assert_eq!(send_requests("committed").map(|response| (response.status, response.text)), expected);
+    assert_eq!(send_requests("rejected").map(|response| response.status), [422; 3]);
+    remote.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
+    renamed.call_api(EAST_1, "POST", "/rename", &json!({"name": remote.name})).expect_status(200);
+    assert_eq!(send_requests("rejected").map(|response| response.status), [422; 3]);
+}

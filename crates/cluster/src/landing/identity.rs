@@ -24,8 +24,13 @@ pub(super) enum RequestIdentity {
 
 impl RequestIdentity {
     pub fn new(repository: &Repository, request: &LandingRequest) -> Result<Self> {
-        let LandingRequest { target, change: Change { source, method, message, .. }, old_oid, key_digest } =
-            request;
+        let LandingRequest {
+            target,
+            change: Change { source, method, message, .. },
+            old_oid,
+            key_digest,
+            ..
+        } = request;
         if let Some(digest) = key_digest {
             return Ok(Self::Keyed(*digest));
         }
@@ -76,7 +81,7 @@ impl RequestIdentity {
                 )
             }
         };
-        let name_hash = repository.compute_name_hash().filter(|_| kind == ReceiptKind::KeyedLanding);
+        let naming_count = if kind == ReceiptKind::KeyedLanding { repository.get_naming_count() } else { 0 };
         Receipt {
             digest,
             oid,
@@ -84,7 +89,8 @@ impl RequestIdentity {
             time: context.estimate_cluster_time(),
             max_parent_time: None,
             kind,
-            name_hash,
+            naming_count,
+            header_digest: None,
         }
     }
 }

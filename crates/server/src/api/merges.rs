@@ -7,12 +7,11 @@ use refquorum_types::{ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::keyed_writes::{KeyedResult, build_write, run_keyed_write};
+use super::keyed_writes::{KeyedResult, identify_request, run_keyed_write};
 use super::{parse_oid_field, parse_ref_name};
 use crate::audit_log::{NoEffect, annotate_request};
 use crate::call::Call;
 use crate::error::{Error, Result};
-use crate::idempotency::check_key;
 use crate::response::{Response, build_json_response};
 use crate::token::redact_tokens;
 
@@ -118,19 +117,21 @@ pub(crate) fn convert_result(
 pub(crate) async fn create_merge(call: &Call<'_>, repository: &Repository) -> Result<Response> {
     call.confirm_header_version(repository).await?;
     let ParsedMerge { request, target, is_dry_run, key_digest, write } = parse_request(call).await?;
-    let parse_field = |field, value| parse_oid_field(repository.get_object_format(), field, value);
-    let source = parse_field("source_oid", Some(&request.source_oid))?.expect("the value is present");
-    let old_oid = parse_field("old_oid", request.old_oid.as_deref())?;
-    let change = Change { is_dry_run, ..build_change(source, request.method.as_deref(), request.message)? };
-    annotate_request(call.head, |entry| {
-        entry.no_effect = is_dry_run.then_some(NoEffect::DryRun);
-        entry.set_update(&target, old_oid, source);
+    let header_digest = write.as_ref().and_then(|write| write.header_digest);
+    // The attempt rejects an invalid oid, which an earlier repository with another object format may have accepted.
+    let request = parse_change(repository, request).map(|(change, old_oid)| {
+        annotate_request(call.head, |entry| {
+            entry.no_effect = is_dry_run.then_some(NoEffect::DryRun);
+            entry.set_update(&target, old_oid, change.source);
+        });
+        let change = Change { is_dry_run, ..change };
+        LandingRequest { target: target.clone(), change, old_oid, key_digest, header_digest }
     });
     repository.check_current()?;
-    let request = LandingRequest { target: target.clone(), change, old_oid, key_digest };
     let (landings, lost_nodes) = (&call.server.cluster.landings, &call.failover.lost_nodes);
     let attempt = async {
-        let result = landings.land_change(repository, call.build_writer(), request, None, lost_nodes).await?;
+        let result =
+            landings.land_change(repository, call.build_writer(), request?, None, lost_nodes).await?;
         convert_result(&target, result).map(KeyedResult::Executed)
     };
     let result = match write {
@@ -146,6 +147,14 @@ pub(crate) async fn create_merge(call: &Call<'_>, repository: &Repository) -> Re
     }
     let status = if old_oid.is_some() { StatusCode::CREATED } else { StatusCode::OK };
     Ok(build_merge_response(status, oid, &skipped_oids))
+}
+
+/// Returns the change of `request`, and its `old_oid`.
+fn parse_change(repository: &Repository, request: MergeRequest) -> Result<(Change, Option<ObjectId>)> {
+    let parse_field = |field, value| parse_oid_field(repository.get_object_format(), field, value);
+    let source = parse_field("source_oid", Some(&request.source_oid))?.expect("the value is present");
+    let old_oid = parse_field("old_oid", request.old_oid.as_deref())?;
+    Ok((build_change(source, request.method.as_deref(), request.message)?, old_oid))
 }
 
 pub(super) fn build_merge_response(status: StatusCode, oid: ObjectId, skipped_oids: &[ObjectId]) -> Response {
@@ -171,18 +180,10 @@ async fn parse_request(call: &Call<'_>) -> Result<ParsedMerge> {
     })?;
     call.claims.check_land(&target)?;
     let is_dry_run = request.dry_run.take().unwrap_or(false);
-    let mut key_digest = call.compute_digest().await?;
-    if let Some(key) = &request.idempotency_key {
-        check_key("idempotency_key", key.as_bytes())?;
-        // Duplicates by the header are also duplicates by the field.
-        key_digest = Some(RequestDigest::from_bytes(
-            &serde_json::to_vec(&request).expect("a request has only string keys"),
-        ));
-    }
+    let write = identify_request(call, &request, request.idempotency_key.as_deref(), &target).await?;
+    let key_digest = write.as_ref().map(|write| write.digest);
     // The rejection of a dry run does not bind the merge that has the same key.
-    let write = key_digest
-        .filter(|_| !is_dry_run)
-        .map(|digest| KeyedWrite { is_landing: true, ..build_write(call, digest, &target) });
+    let write = write.filter(|_| !is_dry_run).map(|write| KeyedWrite { is_landing: true, ..write });
     Ok(ParsedMerge { request, target, is_dry_run, key_digest, write })
 }
 

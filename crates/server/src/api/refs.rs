@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use http::StatusCode;
-use refquorum_cluster::{KeyedWrite, RefError, RefUpdate, Repository, RequestDigest, Selector};
+use refquorum_cluster::{KeyedWrite, RefError, RefUpdate, Repository, Selector};
 use refquorum_git::{BuiltCommit, PackData, Reservation};
 use refquorum_types::{ObjectId, RefName, RefTarget};
 use serde::{Deserialize, Serialize};
@@ -199,7 +199,12 @@ pub(crate) async fn update_refs(call: &Call<'_>, repository: &Repository) -> Res
         })
     };
     let parse_updates = move || request.updates.iter().map(parse_update).collect::<Result<Vec<_>>>();
-    let updates = call.server.blocking_tasks.run_sized_task(call.body.len(), parse_updates).await?;
+    let updates = match call.server.blocking_tasks.run_sized_task(call.body.len(), parse_updates).await {
+        Err(error) if error.is_rejection() => {
+            return Box::pin(reject_transaction(call, repository, error)).await;
+        }
+        result => result?,
+    };
     if updates.is_empty() {
         return Err(Error::from_invalid("updates is empty"));
     }
@@ -209,11 +214,25 @@ pub(crate) async fn update_refs(call: &Call<'_>, repository: &Repository) -> Res
         None => apply_transaction(call, repository, &updates, None).await?,
         Some(digest) => {
             let write = build_write(call, digest, &updates[0].name);
-            let attempt = apply_transaction_once(call, repository, &updates, None, digest);
+            let attempt = apply_transaction_once(call, repository, &updates, None, &write);
             run_keyed_write(call, repository, &write, &updates, attempt).await?;
         }
     }
     Ok(build_transaction_response(updates.len()))
+}
+
+/// Answers a transaction that `repository` cannot parse. An earlier one with another object format may have committed it.
+async fn reject_transaction(call: &Call<'_>, repository: &Repository, error: Error) -> Result<Response> {
+    call.confirm_header_version(repository).await?;
+    let (write, ref_count) = match identify_transaction(call).await {
+        Ok(Some(identity)) => identity,
+        Err(refusal) if !refusal.is_rejection() => return Err(refusal),
+        // The request has no key, or it is malformed or forbidden in every repository.
+        _ => return Err(error),
+    };
+    repository.check_current()?;
+    run_keyed_write::<()>(call, repository, &write, &[], async { Err(error) }).await?;
+    Ok(build_transaction_response(ref_count))
 }
 
 /// Returns the identity and the number of refs of a keyed transaction, if the token permits it.
@@ -239,10 +258,12 @@ pub(super) async fn apply_transaction_once(
     repository: &Repository,
     updates: &[RefUpdate],
     commit: Option<BuiltCommit>,
-    digest: RequestDigest,
+    write: &KeyedWrite,
 ) -> Result<KeyedResult<()>> {
     annotate_request(call.head, |entry| entry.set_ref_updates(updates));
-    match repository.update_refs_once(&call.build_writer(), updates, commit, digest).await? {
+    let mut writer = call.build_writer();
+    writer.header_digest = write.header_digest;
+    match repository.update_refs_once(&writer, updates, commit, write.digest).await? {
         Ok(receipt) => Ok(receipt.map_or(KeyedResult::Executed(()), KeyedResult::Repeated)),
         Err((index, error)) => Err(Error::from_ref_error(&updates[index].name, &error)),
     }
