@@ -506,6 +506,38 @@ fn import_resumes_and_fills_an_unused_repository_after_retention() {
 }
 
 #[test]
+fn import_into_an_emptied_repository_undoes_no_deletion_that_a_write_of_the_root_hides() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1", "--set=retention=2s"]);
+    let (local, remote) = (GitRepository::create_empty(), cluster.open_remote("emptied/app"));
+    local.commit_file("file", "1");
+    local.run_git(&["branch", "topic"]);
+    remote.call_api(EAST_1, "PUT", "", &json!({})).expect_status(201);
+    for refspec in ["topic", ":refs/heads/topic"] {
+        local.run_git(&["push", &remote.get_url(EAST_1), refspec]);
+    }
+    remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 1 << 30})).expect_status(200);
+    wait_for_history_expiry(&cluster, &remote.name);
+    let mut import = create_import(&cluster, &remote.name, local.get_path());
+    assert_contains(&expect_failure(&mut import), "may have changed since the last import");
+    assert!(remote.list_refs(WEST_1).is_empty());
+    expect_success(import.arg("--overwrite"));
+}
+
+#[test]
+fn fast_forward_follows_keyed_changes_of_the_settings_and_the_name() {
+    let (cluster, local) = (TestCluster::get_shared(), GitRepository::create_empty());
+    local.commit_file("file", "1");
+    expect_success(&mut create_import(&cluster, "reconfigured/old", local.get_path()));
+    let remote = cluster.open_remote("reconfigured/old");
+    remote.call_api(EAST_1, "POST", "/gc", &json!({"retention_seconds": 0})).expect_status(200);
+    cluster.run_admin("repo update reconfigured/old --read-only true");
+    cluster.run_admin("repo rename reconfigured/old reconfigured/new");
+    local.commit_file("file", "2");
+    expect_success(&mut create_import(&cluster, "reconfigured/new --fast-forward", local.get_path()));
+    assert_eq!(cluster.open_remote("reconfigured/new").list_refs(WEST_1), local.list_refs());
+}
+
+#[test]
 fn import_resumes_after_a_large_push_and_retention() {
     let cluster = TestCluster::start_private(&["--set=group_count=1", "--set=retention=2s"]);
     let local = GitRepository::create_empty();

@@ -20,6 +20,7 @@ struct WriteVersions {
     latest: u64,
     latest_deletion: u64,
     next_root: u64,
+    root_write_count: u64,
 }
 
 /// What a repository tells about its writes since the last import.
@@ -29,9 +30,11 @@ pub(super) struct CheckpointState {
     write_versions: WriteVersions,
 }
 
-/// The values alone would not show the pushes that have changed refs and returned them to those values.
-fn compute_checksum(refs_checksum: &str, version: u64) -> String {
-    format!("{:032x}", xxh3_128(format!("{refs_checksum} {version}").as_bytes()))
+/// The values alone would not show the pushes that have changed refs and returned them to those values. A write of
+/// the settings or the name raises both `version` and `root_write_count` by 1, and so leaves the result unchanged.
+fn compute_checksum(refs_checksum: &str, version: u64, root_write_count: u64) -> String {
+    let version_offset = version.wrapping_sub(root_write_count);
+    format!("{:032x}", xxh3_128(format!("{refs_checksum} {version_offset}").as_bytes()))
 }
 
 impl CheckpointState {
@@ -48,29 +51,28 @@ impl CheckpointState {
         client.get_json(&format!("repos/{name}?write_versions=true"))
     }
 
-    /// Returns false if the versions prove that an update undoes no push. A write with version 1 has replaced no value.
+    /// Returns false if the versions prove that an update undoes no push. A write with version 1 has replaced no value,
+    /// and no ref has been written before a root whose version is its write count.
     ///
     /// Without `moves_ref`, the update only creates refs, and so can undo only a deletion. The versions of the live refs
     /// do not matter then: a large push raises them through its lock, also in an import that has created the repository.
     pub fn may_revert_push(&self, moves_ref: bool) -> bool {
-        let WriteVersions { latest, latest_deletion, .. } = self.write_versions;
-        (if moves_ref { latest } else { latest_deletion }) > 1
+        let WriteVersions { latest, latest_deletion, root_write_count, .. } = self.write_versions;
+        (if moves_ref { latest } else { latest_deletion }) > root_write_count.max(1)
     }
 
-    /// Returns whether the checkpoint is the last write, and has the refs with `refs_checksum`.
+    /// Returns whether the checkpoint has the refs with `refs_checksum`, and no write of a ref has followed it.
     fn is_current(&self, refs_checksum: &str) -> bool {
+        let WriteVersions { latest, root_write_count, .. } = self.write_versions;
         self.import_checkpoint.refs_checksum
-            == Some(compute_checksum(refs_checksum, self.write_versions.latest))
+            == Some(compute_checksum(refs_checksum, latest, root_write_count))
     }
 
     /// Fails if a push since the last import may have left the ref history.
     pub fn check_history_coverage(&self, remote_refs: &RefMap) -> Result<()> {
-        let is_unchanged = match &self.import_checkpoint.refs_checksum {
-            Some(_) => self.is_current(&compute_refs_checksum(remote_refs)),
-            None => remote_refs.is_empty() && self.write_versions.latest == self.write_versions.root,
-        };
         ensure!(
-            is_unchanged || self.import_checkpoint.is_within_retention,
+            self.is_current(&compute_refs_checksum(remote_refs))
+                || self.import_checkpoint.is_within_retention,
             "the refs may have changed since the last import, and the ref history may no longer show a deletion or a forced \
              update from that period: update the refs once with `git push`, or pass --overwrite instead if only imports write to them"
         );
@@ -105,8 +107,8 @@ impl Checkpoint {
         mut settings: Map<String, Value>,
     ) -> Result<()> {
         for _ in 0..MAX_WRITE_ATTEMPT_COUNT {
-            let expected_version = state.write_versions.next_root;
-            let checksum = compute_checksum(&self.refs_checksum, expected_version);
+            let WriteVersions { next_root, root_write_count, .. } = state.write_versions;
+            let checksum = compute_checksum(&self.refs_checksum, next_root, root_write_count + 1);
             let age_milliseconds = self.listed_at.elapsed().as_millis() as u64;
             let field = json!({"refs_checksum": checksum, "age_milliseconds": age_milliseconds});
             settings.insert("import_checkpoint".into(), field);
@@ -115,7 +117,7 @@ impl Checkpoint {
             let WriteVersions { root, latest, .. } = state.write_versions;
             // A repetition would hide a later push, or replace the checkpoint of another import.
             let is_superseded = latest != root || state.import_checkpoint.refs_checksum != Some(checksum);
-            if root == expected_version || is_superseded {
+            if self.is_recorded(&state) || is_superseded {
                 return Ok(());
             }
         }

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use refquorum_replication::{Selector, Value};
 use refquorum_types::{ClusterVersion, RefName, TransferState};
 
-use crate::tables::registers::catalog::{FORK_SOURCES_NAME, ROOT_NAME};
+use crate::tables::registers::catalog::{FORK_SOURCES_NAME, ROOT_NAME, Root};
 use crate::tables::registers::fork_sources::{Serial, find_origin, list_origins};
 use crate::tables::registers::horizon::{HORIZON_NAME, Horizon};
 use crate::tables::registers::version_horizon::VERSION_HORIZON_NAME;
@@ -26,6 +26,9 @@ pub struct WriteVersions {
     pub latest_deletion: u64,
     /// The version of a checkpoint that is written next.
     pub next_root: u64,
+    /// The counted writes of the root. Each raises `latest` by at least 1, so `latest - root_write_count` never
+    /// decreases. It increases with the first write of a ref after that of the root.
+    pub root_write_count: u64,
 }
 
 impl Repositories {
@@ -92,7 +95,9 @@ impl Repository {
                 }
             }
         }
-        Ok(WriteVersions { root, latest, latest_deletion, next_root: max_version + 1 })
+        let root_write_count =
+            Root::decode_register(registers.get_value(ROOT_NAME.as_str()))?.get_write_count();
+        Ok(WriteVersions { root, latest, latest_deletion, next_root: max_version + 1, root_write_count })
     }
 
     /// Returns the first repository from which this one descends through forks and restores. `snapshot` is from

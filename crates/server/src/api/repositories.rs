@@ -131,6 +131,8 @@ struct VersionsDescription {
     latest_deletion: u64,
     /// The value of `root` and `latest` if the next write is a `PATCH` with `import_checkpoint`.
     next_root: u64,
+    /// At most the number of writes to the whole repository. `latest` exceeds it once a ref has been written.
+    root_write_count: u64,
 }
 
 /// The state that the last import or restore has left.
@@ -251,9 +253,10 @@ fn may_be_earlier_exporter(call: &Call<'_>) -> bool {
 pub(crate) async fn describe_repository(call: &Call<'_>, repository: &Repository) -> Result<Response> {
     let mut write_versions = None;
     if call.parse_parameter("write_versions")? == Some(true) {
-        let WriteVersions { root, latest, latest_deletion, next_root } =
+        let WriteVersions { root, latest, latest_deletion, next_root, root_write_count } =
             repository.read_write_versions().await?;
-        write_versions = Some(VersionsDescription { root, latest, latest_deletion, next_root });
+        write_versions =
+            Some(VersionsDescription { root, latest, latest_deletion, next_root, root_write_count });
     }
     let (snapshot, erasure_version) = repository.read_root_and_erasure_version().await?;
     let (settings, settings_version) = repository.get_versioned_settings(&snapshot)?;

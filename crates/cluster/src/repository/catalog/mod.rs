@@ -278,6 +278,7 @@ impl Repositories {
             settings: MutableSettings::default(),
             receipt: request.build_receipt(name),
             deletion_position: None,
+            write_count: 0,
         };
         let recovery_epoch = self.context.membership.get_recovery_epoch();
         let run_attempt = || async {

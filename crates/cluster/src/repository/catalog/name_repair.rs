@@ -81,6 +81,7 @@ pub(super) fn build_substitute_record(repository: &RepositoryId, name: Repositor
         settings: MutableSettings::default(),
         receipt: None,
         deletion_position: None,
+        write_count: 0,
     }
 }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use refquorum_types::encoding::{decode_for_update, decode_value, encode_value};
-use refquorum_types::{RepositoryId, RepositoryKey, RepositoryName};
+use refquorum_types::{ClusterVersion, RepositoryId, RepositoryKey, RepositoryName};
 
 use super::{MAX_ATTEMPT_COUNT, build_contention_error, refuse_if_unknown};
 use crate::replica_host::register::{ReadRegister, SwapRegister, VersionedRegister};
@@ -56,6 +56,7 @@ impl Resolution {
             settings,
             receipt: None,
             deletion_position: None,
+            write_count: 0,
         }
     }
 
@@ -182,8 +183,13 @@ impl Repositories {
         &self,
         credential: Credential,
         old: &ObservedRoot,
-        new: Root,
+        mut new: Root,
     ) -> Result<bool> {
+        if let Root::Recorded { record, .. } = &mut new
+            && self.context.has_version(ClusterVersion::V8)
+        {
+            record.write_count = old.value.get_write_count() + 1;
+        }
         let sources_swap = self.build_sources_swap(old, &new).await?;
         self.publish_receipt(&old.value).await?;
         let request = SwapRegister {

@@ -142,6 +142,10 @@ pub(crate) struct RootRecord {
     /// `None` for a live repository, and for a deletion before cluster version 8.
     #[serde(with = "refquorum_types::added_field")]
     pub deletion_position: Option<DeletionPosition>,
+    /// A lower bound of the number of writes of the root, including this one. Only `swap_root` raises it, from cluster
+    /// version 8 on.
+    #[serde(with = "refquorum_types::added_field")]
+    pub write_count: u64,
 }
 
 /// Orders the deletions under one name, also if a recovery has lost those between them.
@@ -178,6 +182,10 @@ impl Root {
             Self::Recorded { record, .. } => Some(record),
             Self::Named { .. } | Self::Unchanged { .. } | Self::Deleted => None,
         }
+    }
+
+    pub fn get_write_count(&self) -> u64 {
+        self.get_record().map_or(0, |record| record.write_count)
     }
 
     pub fn get_name(&self) -> Option<&RepositoryName> {

@@ -152,6 +152,7 @@ impl Repositories {
                 settings: MutableSettings { allow_fsck_errors, ..MutableSettings::default() },
                 receipt: request.build_receipt(name),
                 deletion_position: None,
+                write_count: 0,
             };
             let result = CatalogResult::from_record(&record);
             if is_swapped && self.commit_fork(credential, &root, record, *commit, &serials).await? {
