@@ -465,6 +465,28 @@ fn fast_forward_undoes_no_expired_pushes_that_have_returned_to_the_checkpoint() 
 }
 
 #[test]
+fn fast_forward_undoes_no_expired_deletion_after_the_clocks_are_set_back() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1", "--set=retention=2s"]);
+    let nodes = NODES.map(|name| PreloadedNode::replace_process(&cluster, name));
+    let (local, remote) = (GitRepository::create_empty(), cluster.open_remote("clocks/app"));
+    local.commit_file("file", "1");
+    local.run_git(&["branch", "topic"]);
+    let mut import = create_import(&cluster, "clocks/app --fast-forward", local.get_path());
+    expect_success(&mut import);
+    local.run_git(&["push", &remote.get_url(EAST_1), ":refs/heads/topic"]);
+    wait_for_history_expiry(&cluster, &remote.name);
+    // A write of the root must keep the age of the checkpoint.
+    remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 1 << 30})).expect_status(200);
+    nodes.iter().for_each(|node| node.set_clock_offset(-120));
+    // The nodes measure the cluster time shortly after a jump.
+    for _ in 0..5 {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        assert_contains(&expect_failure(&mut import), "may have changed since the last import");
+    }
+    assert!(!remote.list_refs(WEST_1).contains_key("refs/heads/topic"));
+}
+
+#[test]
 fn import_into_an_unfinished_or_empty_repository_undoes_no_deletion() {
     let cluster = TestCluster::start_private(&["--set=group_count=1", "--set=retention=2s"]);
     let local = GitRepository::create_empty();

@@ -84,6 +84,8 @@ pub(crate) struct RepositoryDescription {
 pub(crate) struct ImportCheckpoint {
     /// `None` if no import has recorded one.
     pub refs_checksum: Option<String>,
+    /// Absent without the parameter `write_versions`.
+    #[serde(default)]
     pub is_within_retention: bool,
 }
 

@@ -8,10 +8,12 @@ use refquorum_replication::Value;
 use refquorum_types::{QUORUM_SIZE, RefName, RepositoryId};
 
 use super::Collector;
+use crate::ImportCheckpoint;
 use crate::retention::{Observation, Observations};
 use crate::tables::Row;
 use crate::tables::register_ages::{
-    COPIED_SUFFIX, RegisterAgeTable, build_key, build_key_prefix, decode_key, read_current_start_time,
+    COPIED_SUFFIX, RegisterAgeTable, build_checkpoint_key_prefix, build_key, build_key_prefix, decode_key,
+    read_current_start_time,
 };
 
 impl Collector {
@@ -25,6 +27,20 @@ impl Collector {
                 && read_current_start_time(&storage, &id, &name, key_prefix, now)?.is_none())
         };
         self.delete_selected_rows(repository, &RegisterAgeTable, is_outdated).await
+    }
+
+    /// Returns the highest age of `checkpoint` among three voters, or `None` if fewer answer. A history entry expires once
+    /// three have observed its age, and one of any three has then stored an earlier checkpoint for as long.
+    pub(crate) async fn observe_checkpoint_age(
+        self: &Arc<Self>,
+        repository: &RepositoryId,
+        checkpoint: &ImportCheckpoint,
+    ) -> Option<Duration> {
+        let row = (build_key(&build_checkpoint_key_prefix(checkpoint), COPIED_SUFFIX), Vec::new());
+        let is_final = |result: &Observations| result.0.len() >= QUORUM_SIZE;
+        let result = self.observe_rows(repository, vec![row], is_final).await.pop().filter(is_final)?;
+        let stored_age = result.iterate_ages().max().unwrap_or_default();
+        Some(stored_age.saturating_add(Duration::from_millis(checkpoint.initial_age_milliseconds)))
     }
 
     /// Returns those of `registers` whose values three replicas have each had for `retention`.

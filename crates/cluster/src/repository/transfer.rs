@@ -11,6 +11,9 @@ use crate::tables::registers::horizon::{HORIZON_NAME, Horizon};
 use crate::tables::registers::version_horizon::VERSION_HORIZON_NAME;
 use crate::{ImportCheckpoint, RefSnapshot, Repositories, Repository, Result};
 
+/// A creation that is dated further in the future has an unknown age.
+const MAX_CLUSTER_TIME_SKEW: Duration = Duration::from_secs(5);
+
 /// Register versions that show whether the refs of a repository were written, also after the expiry of the ref history.
 ///
 /// A write of a ref gets a higher version than the ref and the root had, and a write of the root a higher one than any
@@ -53,6 +56,7 @@ impl Repositories {
         Ok(ImportCheckpoint {
             refs_checksum,
             time: time.unwrap_or(SystemTime::UNIX_EPOCH).max(SystemTime::UNIX_EPOCH),
+            initial_age_milliseconds: age.as_millis().try_into().unwrap_or(u64::MAX),
         })
     }
 }
@@ -60,21 +64,29 @@ impl Repositories {
 impl Repository {
     /// Returns whether no change since `checkpoint`, or without one since the creation, has expired from the ref history.
     /// A purge records no time, so any purge counts as later. `snapshot` is from [`Self::read_root_and_erasure_version`].
-    /// Returns `None` below cluster version 8.
-    pub fn is_checkpoint_within_retention(
+    pub async fn is_checkpoint_within_retention(
         &self,
         snapshot: &RefSnapshot,
         checkpoint: Option<ImportCheckpoint>,
-    ) -> Option<bool> {
+    ) -> Result<bool> {
         let context = &self.repositories.context;
         let is_purged =
             [HORIZON_NAME, VERSION_HORIZON_NAME].iter().any(|name| snapshot.0.get_value(name).is_some());
         let start_time = checkpoint.map(|checkpoint| checkpoint.time).or(self.entry.created_at);
-        let is_recent = |time| {
-            context.estimate_cluster_time().duration_since(time).unwrap_or_default()
-                < context.config.retention
+        let is_recent = |time| match context.estimate_cluster_time().duration_since(time) {
+            Ok(age) => age < context.config.retention,
+            Err(error) => checkpoint.is_some() || error.duration() <= MAX_CLUSTER_TIME_SKEW,
         };
-        context.has_version(ClusterVersion::V8).then(|| !is_purged && start_time.is_some_and(is_recent))
+        if is_purged || !start_time.is_some_and(is_recent) {
+            return Ok(false);
+        }
+        let Some(checkpoint) = checkpoint else { return Ok(true) };
+        // The history expires by the running time, which no change of the clocks affects.
+        let age = self.repositories.collector.observe_checkpoint_age(self.get_id(), &checkpoint).await;
+        let age = age.ok_or_else(|| {
+            context.build_no_quorum_error("fewer than three replicas have reported the age of the checkpoint")
+        })?;
+        Ok(age < context.config.retention)
     }
 
     /// Takes time in proportion to the number of refs.

@@ -69,7 +69,7 @@ pub(crate) enum TruncationDecision {
 }
 
 impl Observations {
-    fn iterate_ages(&self) -> impl Iterator<Item = Duration> {
+    pub fn iterate_ages(&self) -> impl Iterator<Item = Duration> {
         self.0.iter().filter_map(|observation| match observation {
             Observation::Age(age) => Some(*age),
             Observation::Absent | Observation::Unknown | Observation::Truncated => None,

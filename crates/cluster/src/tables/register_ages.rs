@@ -1,4 +1,5 @@
 //! The ages of the register values that expire: the root of a deleted repository, receipts, and the owners of a name.
+//! The import checkpoint in a root has an age too, which the other writes of that root keep.
 //!
 //! A key has the name and a hash of the value, so a row never applies to a later value. The row that a seat copy has
 //! stored takes precedence over the one that the import of the register then records. A value without a row precedes
@@ -14,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::deletion::is_retained_root;
 use super::keys::REGISTER_AGE_PREFIX;
-use super::registers::catalog::ROOT_NAME;
+use super::registers::catalog::{ImportCheckpoint, ROOT_NAME, Root};
 use super::registers::receipts::{OWNERS_NAME, RECEIPT_PREFIX};
 use super::registers::records::read_stored_value;
 use super::{
@@ -27,6 +28,8 @@ use crate::retention::{Observation, RunningTime};
 
 pub(crate) const COPIED_SUFFIX: u8 = 0;
 const RECORDED_SUFFIX: u8 = 1;
+/// Ends the key prefix of a checkpoint's age. It is longer than a hash, so no other key prefix ends with it.
+const CHECKPOINT_LABEL: &[u8] = b"import-checkpoint";
 
 pub(crate) struct RegisterAgeTable;
 
@@ -39,6 +42,26 @@ fn has_age(name: &RefName, value: &Value) -> bool {
 pub(crate) fn build_key_prefix(name: &RefName, value: &Value) -> Vec<u8> {
     let hash = xxh3_128(value.get_data().map_or(&[], |data| data));
     [REGISTER_AGE_PREFIX, name.as_str().as_bytes(), b"\0", &hash.to_be_bytes()].concat()
+}
+
+pub(crate) fn build_checkpoint_key_prefix(checkpoint: &ImportCheckpoint) -> Vec<u8> {
+    let hash = xxh3_128(&encode_value(checkpoint));
+    [REGISTER_AGE_PREFIX, ROOT_NAME.as_str().as_bytes(), b"\0", &hash.to_be_bytes(), CHECKPOINT_LABEL]
+        .concat()
+}
+
+fn is_checkpoint_key_prefix(key_prefix: &[u8]) -> bool {
+    key_prefix.ends_with(CHECKPOINT_LABEL)
+}
+
+/// Returns the key prefix of each age that the register `name` has with `value`.
+fn list_key_prefixes(name: &RefName, value: &Value) -> Vec<Vec<u8>> {
+    let root = (*name == *ROOT_NAME).then(|| Root::decode_register(Some(value)).ok()).flatten();
+    let checkpoint = root
+        .filter(|root| !root.is_permanently_deleted())
+        .and_then(|root| root.get_record()?.settings.import_checkpoint);
+    let value_prefix = has_age(name, value).then(|| build_key_prefix(name, value));
+    value_prefix.into_iter().chain(checkpoint.as_ref().map(build_checkpoint_key_prefix)).collect()
 }
 
 pub(crate) fn build_key(key_prefix: &[u8], suffix: u8) -> Vec<u8> {
@@ -60,9 +83,13 @@ pub(crate) fn read_start_time(
     value: &Value,
     now: RunningTime,
 ) -> io::Result<RunningTime> {
-    let rows = storage.scan_state(repository, &build_key_prefix(name, value), None, 1)?;
-    let start_time = rows.first().map_or(Ok(RunningTime::default()), |(_, time)| decode_value(time))?;
+    let start_time = read_row_time(storage, repository, &build_key_prefix(name, value))?;
     if *name == *ROOT_NAME { exclude_name_checks(storage, start_time, now) } else { Ok(start_time) }
+}
+
+fn read_row_time(storage: &Storage, repository: &RepositoryId, key_prefix: &[u8]) -> io::Result<RunningTime> {
+    let rows = storage.scan_state(repository, key_prefix, None, 1)?;
+    rows.first().map_or(Ok(RunningTime::default()), |(_, time)| decode_value(time))
 }
 
 impl DerivedTable for RegisterAgeTable {
@@ -73,17 +100,19 @@ impl DerivedTable for RegisterAgeTable {
     fn record_step(&self, batch: &mut StateBatch, step: &Step<'_>) {
         for record in step.records {
             let Record::Register { name, old, new } = record else { continue };
-            let [old, new] = [old, new]
-                .map(|stored| stored.as_ref()?.register.value.as_ref().filter(|value| has_age(name, value)));
+            let [old, new] = [old, new].map(|stored| {
+                let value = stored.as_ref().and_then(|stored| stored.register.value.as_ref());
+                value.map(|value| list_key_prefixes(name, value)).unwrap_or_default()
+            });
             if old == new || !step.context.uses_running_time() {
                 continue;
             }
-            if let Some(key_prefix) = old.map(|old| build_key_prefix(name, old)) {
-                batch.delete_key(&build_key(&key_prefix, COPIED_SUFFIX));
-                batch.delete_key(&build_key(&key_prefix, RECORDED_SUFFIX));
+            for key_prefix in old.iter().filter(|key_prefix| !new.contains(key_prefix)) {
+                batch.delete_key(&build_key(key_prefix, COPIED_SUFFIX));
+                batch.delete_key(&build_key(key_prefix, RECORDED_SUFFIX));
             }
-            if let Some(new) = new {
-                let key = build_key(&build_key_prefix(name, new), RECORDED_SUFFIX);
+            for key_prefix in new.iter().filter(|key_prefix| !old.contains(key_prefix)) {
+                let key = build_key(key_prefix, RECORDED_SUFFIX);
                 batch.put_key(&key, &encode_value(&step.context.get_running_time()));
             }
         }
@@ -101,7 +130,8 @@ impl DerivedTable for RegisterAgeTable {
         context: &NodeContext,
     ) -> io::Result<()> {
         batch.put_key(key, &encode_value(&observed_at));
-        if decode_key(key)?.0 == *ROOT_NAME {
+        let (name, key_prefix) = decode_key(key)?;
+        if name == *ROOT_NAME && !is_checkpoint_key_prefix(key_prefix) {
             batch.schedule_collection(context.compute_expiry_time(observed_at));
         }
         Ok(())
@@ -118,15 +148,23 @@ impl DerivedTable for RegisterAgeTable {
         let (handle, copies) = snapshots;
         let (local, registers) = (handle.get_registers(), copies.iter().flat_map(|copy| &copy.registers));
         let names: BTreeSet<_> = registers
-            .filter_map(|(name, register)| has_age(name, register.value.as_ref()?).then_some(name))
+            .filter_map(|(name, register)| {
+                (!list_key_prefixes(name, register.value.as_ref()?).is_empty()).then_some(name)
+            })
             .collect();
-        let build_range = |name: &RefName| {
-            let value = find_newest_register(snapshots, name.as_str())?.value?;
-            let key = build_key(&build_key_prefix(name, &value), COPIED_SUFFIX);
-            (has_age(name, &value) && local.get_value(name.as_str()) != Some(&value))
-                .then(|| RowRange::from_prefix(handle.get_id(), key))
+        let list_missing_prefixes = |name: &RefName| {
+            let list_prefixes =
+                |value: Option<&Value>| value.map(|value| list_key_prefixes(name, value)).unwrap_or_default();
+            let newest_value =
+                find_newest_register(snapshots, name.as_str()).and_then(|register| register.value);
+            let local_prefixes = list_prefixes(local.get_value(name.as_str()));
+            list_prefixes(newest_value.as_ref())
+                .into_iter()
+                .filter(move |prefix| !local_prefixes.contains(prefix))
         };
-        names.into_iter().filter_map(build_range).collect()
+        let build_range =
+            |prefix: Vec<u8>| RowRange::from_prefix(handle.get_id(), build_key(&prefix, COPIED_SUFFIX));
+        names.into_iter().flat_map(list_missing_prefixes).map(build_range).collect()
     }
 
     /// A range is the key of one copied row. The source derives it, because it may have another row or none.
@@ -139,7 +177,7 @@ impl DerivedTable for RegisterAgeTable {
     }
 }
 
-/// Returns `None` unless the indexed register has the value of `key_prefix`.
+/// Returns `None` unless the indexed register has the value or the checkpoint of `key_prefix`.
 pub(crate) fn read_current_start_time(
     storage: &Storage,
     repository: &RepositoryId,
@@ -147,6 +185,20 @@ pub(crate) fn read_current_start_time(
     key_prefix: &[u8],
     now: RunningTime,
 ) -> io::Result<Option<RunningTime>> {
+    if is_checkpoint_key_prefix(key_prefix) {
+        let has_checkpoint =
+            || {
+                let value = read_stored_value(storage, repository, name)?;
+                io::Result::Ok(value.is_some_and(|value| {
+                    list_key_prefixes(name, &value).iter().any(|other| other == key_prefix)
+                }))
+            };
+        if !has_checkpoint()? {
+            return Ok(None);
+        }
+        let start_time = read_row_time(storage, repository, key_prefix)?;
+        return Ok(has_checkpoint()?.then_some(start_time));
+    }
     let value = read_stored_value(storage, repository, name)?;
     let Some(value) = value.filter(|value| build_key_prefix(name, value) == key_prefix) else {
         return Ok(None);

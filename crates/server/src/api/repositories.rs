@@ -141,8 +141,9 @@ struct CheckpointDescription {
     /// Null if none has been recorded.
     refs_checksum: Option<String>,
     /// Whether the checkpoint, or without one the creation of the repository, is known to be younger than `retention`.
-    /// It is false once the ref history has had a purge.
-    is_within_retention: bool,
+    /// It is false once the ref history has had a purge. Present only with the parameter `write_versions`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    is_within_retention: Option<bool>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -271,7 +272,11 @@ pub(crate) async fn describe_repository(call: &Call<'_>, repository: &Repository
         ));
     }
     let checkpoint = settings.import_checkpoint;
-    let describe_checkpoint = |is_within_retention| CheckpointDescription {
+    let mut is_within_retention = None;
+    if write_versions.is_some() {
+        is_within_retention = Some(repository.is_checkpoint_within_retention(&snapshot, checkpoint).await?);
+    }
+    let describe_checkpoint = || CheckpointDescription {
         refs_checksum: checkpoint.map(|checkpoint| format!("{:032x}", checkpoint.refs_checksum)),
         is_within_retention,
     };
@@ -282,9 +287,12 @@ pub(crate) async fn describe_repository(call: &Call<'_>, repository: &Repository
         settings: SettingsDescription::new(summary, settings),
         settings_version,
         erasure_version,
-        import_checkpoint: repository
-            .is_checkpoint_within_retention(&snapshot, checkpoint)
-            .map(describe_checkpoint),
+        import_checkpoint: call
+            .server
+            .cluster
+            .context
+            .has_version(ClusterVersion::V8)
+            .then(describe_checkpoint),
         write_versions,
         stored_bytes: repository.read_stored_bytes().await?,
         replicas: repository.list_replica_names(),

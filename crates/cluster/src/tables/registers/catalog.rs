@@ -61,6 +61,9 @@ pub struct ImportCheckpoint {
     pub refs_checksum: u128,
     /// A cluster time that precedes every change that `refs_checksum` omits.
     pub time: SystemTime,
+    /// How long `time` precedes the write of the checkpoint.
+    #[serde(with = "refquorum_types::added_field")]
+    pub initial_age_milliseconds: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
