@@ -96,6 +96,22 @@ fn restore_omits_the_names_that_the_last_export_has_found_deleted_or_renamed() {
 }
 
 #[test]
+fn restore_omits_the_former_name_of_a_repository_that_a_later_run_has_exported() {
+    let cluster = TestCluster::get_shared();
+    let (backup, [moved, other]) =
+        OwnerBackup::export_new_repositories(&cluster, "relocated", ["moved", "other"]);
+    backup.run_commands(&["rename OWNER/moved OWNER-target/moved", "export . OWNER"]);
+    let first_time = format_current_time();
+    backup.run_commands(&["export . OWNER-target", "delete OWNER-target/moved"]);
+    let all_names = [("moved", &moved), ("other", &other)];
+    backup.assert_restore(&format!("restore . --at {first_time}"), &all_names);
+    backup.assert_restore("restore . OWNER", &all_names);
+    backup.assert_restore("restore .", &[("other", &other)]);
+    assert_eq!(cluster.open_remote("relocated-target/moved").list_refs(WEST_1), moved);
+    backup.assert_restore("restore . --include-deleted", &all_names);
+}
+
+#[test]
 fn export_of_another_cluster_records_no_deletion() {
     let (old_cluster, cluster) =
         (TestCluster::get_shared(), TestCluster::start_private(&["--set=group_count=1"]));

@@ -140,7 +140,9 @@ impl RestoreArguments {
             let manifest = store.read_generation(number).ok()?.manifest;
             manifest.id.map(|id| (id, manifest.completed_at))
         };
-        if renamed_items.is_empty() {
+        let renamed_indexes: Vec<_> =
+            (0..items.len()).filter(|index| self.is_renamed(&items[*index])).collect();
+        if renamed_items.is_empty() && renamed_indexes.is_empty() {
             return items;
         }
         let mut latest_times = HashMap::new();
@@ -148,10 +150,20 @@ impl RestoreArguments {
             let latest_time = latest_times.entry(id).or_insert(time);
             *latest_time = time.max(*latest_time);
         }
+        let has_later_export = |item: &RestoreItem| {
+            read_identity(item).is_some_and(|(id, time)| latest_times.get(&id) > Some(&time))
+        };
+        for index in renamed_indexes {
+            if has_later_export(&items[index]) {
+                items[index].action = Action::Skip(
+                    "renamed, and exported under its new name: name it, or pass --include-deleted".into(),
+                );
+            }
+        }
         let used_items = items.iter().filter(|item| !matches!(item.action, Action::Skip(_)));
         let mut used_names: HashSet<_> = used_items.map(|item| item.name.clone()).collect();
         for mut item in renamed_items {
-            if read_identity(&item).is_some_and(|(id, time)| latest_times.get(&id) > Some(&time)) {
+            if has_later_export(&item) {
                 continue;
             }
             if let Action::Restore(number) = item.action
@@ -166,6 +178,16 @@ impl RestoreArguments {
             items.push(item);
         }
         items
+    }
+
+    /// Returns whether `item` is restored only as the last export of a renamed repository. `select_action` has reported
+    /// an unreadable tombstone.
+    fn is_renamed(&self, item: &RestoreItem) -> bool {
+        let Action::Restore(number) = item.action else { return false };
+        let store = GenerationStore::new(&self.export_directory, &item.path_name);
+        !self.include_deleted
+            && !self.selection.names_repository(&item.name)
+            && matches!(store.read_tombstone(number), Ok(Some(tombstone)) if tombstone.new_name.is_some())
     }
 
     fn select_action(&self, ExportedName { name, path_name }: &ExportedName) -> Result<Action> {
