@@ -272,6 +272,18 @@ fn restore_adds_the_origin_to_a_repository_that_has_the_exported_refs() {
 }
 
 #[test]
+fn erasure_returns_the_id_of_a_purged_fork() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let remote = cluster.create_remote();
+    remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "content"));
+    let fork = create_fork(&remote, "fork", "HEAD");
+    let id = fork.send_get(EAST_1, "").expect_json(200)["id"].clone();
+    cluster.run_admin(&format!("repo purge {}", fork.name));
+    let output = cluster.run_admin(&format!("repo gc {} --retention 0s --json", remote.name));
+    assert_eq!(serde_json::from_str::<Value>(&output).unwrap()["purged_relative_ids"], json!([id]));
+}
+
+#[test]
 fn purge_lists_a_restored_repository_and_its_fork_only_as_relatives() {
     let (cluster, directory) = (TestCluster::start_private(&[]), create_directory());
     let (remote, path) = (cluster.create_remote(), directory.path().display());

@@ -288,6 +288,7 @@ struct ForkList {
     deleted_forks: Vec<String>,
     relatives: Vec<String>,
     deleted_relatives: Vec<String>,
+    purged_relative_ids: Vec<String>,
 }
 
 impl ForkList {
@@ -316,6 +317,11 @@ impl ForkList {
             };
             text.extend(names.iter().map(format_line));
             value[field] = json!(names);
+        }
+        if !self.purged_relative_ids.is_empty() {
+            text += "\n\nThe exports of purged relatives may still hold the objects. Search the export directories for their ids:\n";
+            text += &self.purged_relative_ids.join("\n");
+            value["purged_relative_ids"] = json!(self.purged_relative_ids);
         }
         output.print_result(&value, text)
     }

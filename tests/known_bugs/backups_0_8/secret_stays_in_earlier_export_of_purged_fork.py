@@ -24,7 +24,8 @@ def test_search(cluster: Cluster) -> Verdict:
     check_admin(cluster, "repo", "purge", FORK)
     output = check_admin(cluster, "repo", "gc", REPOSITORY, "--retention", "0s", "--json")
     origin_id = json.loads(check_admin(cluster, "repo", "show", REPOSITORY, "--json"))["origin_id"]
-    output += run_program("grep", "-RlF", "--include=*.json", "-e", origin_id, export_directory).stdout
+    for repository_id in [origin_id, *json.loads(output).get("purged_relative_ids", [])]:
+        output += run_program("grep", "-RlF", "--include=*.json", "-e", repository_id, export_directory).stdout
     return FORK in output, f"the erasure and the search {'name' if FORK in output else 'omit'} {FORK}"
 
 

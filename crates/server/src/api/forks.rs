@@ -35,14 +35,19 @@ pub(super) struct ForkList {
     relatives: Vec<String>,
     /// The names under which such repositories were deleted, and have not been purged.
     deleted_relatives: Vec<String>,
+    /// The `id` of each purged fork or other relative, whose exports may hold the objects. Absent if there is none.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(required = false)]
+    purged_relative_ids: Vec<String>,
 }
 
 impl From<Relatives> for ForkList {
-    fn from(Relatives { forks, others }: Relatives) -> Self {
+    fn from(Relatives { forks, others, purged_serials }: Relatives) -> Self {
         let [forks, deleted_forks, relatives, deleted_relatives] =
             [forks.live, forks.deleted, others.live, others.deleted]
                 .map(|names| names.iter().map(ToString::to_string).collect());
-        Self { forks, deleted_forks, relatives, deleted_relatives }
+        let purged_relative_ids = purged_serials.iter().map(super::repositories::format_serial).collect();
+        Self { forks, deleted_forks, relatives, deleted_relatives, purged_relative_ids }
     }
 }
 

@@ -166,7 +166,7 @@ fn format_repository_id(id: &RepositoryId) -> String {
     format_serial(serial)
 }
 
-fn format_serial(serial: &Serial) -> String {
+pub(super) fn format_serial(serial: &Serial) -> String {
     serial.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 

@@ -41,6 +41,8 @@ pub struct Relatives {
     pub forks: RelativeNames,
     /// The others with its origin, such as its sources and their forks.
     pub others: RelativeNames,
+    /// The purged ones of both kinds, which have no name.
+    pub purged_serials: BTreeSet<Serial>,
 }
 
 /// Asks for the forks of `sources` by the receiver's stored state. Needs cluster version 7.
@@ -261,7 +263,7 @@ impl Repositories {
                     Some(name) => _ = names.live.insert(name),
                     None => nameless_forks.push(root.repository),
                 },
-                Root::Deleted => {}
+                Root::Deleted => relatives.purged_serials.extend(find_serial(&root.repository)),
             }
         }
         Ok(nameless_forks)
