@@ -8,4 +8,4 @@
 - **Cost:** One more read of all refs per checkpoint. If internal writes outdate 32 consecutive attempts, the import prints a warning and the mirror can still need `--overwrite`.
 - **Idea:** A second register that only the checkpoint's transaction writes would need no prediction. A recovery would have to preserve its relation to the root.
 - **Test:** `transfer::fast_forward_follows_imports_with_concurrent_collections`.
-- **Remainder,** found by an independent reader (a model): The repetition cannot tell an internal write from pushes between the read and the `PATCH`, so a push and its revert in that window enter the checkpoint.
+- **Remainder,** found by an independent reader (a model): The repetition cannot tell an internal write from pushes between the read and the `PATCH`, so a push and its revert in that window enter the checkpoint ([B1161](b1161-pushes-during-checkpoint-write.md)).

@@ -6,5 +6,5 @@
 - **Cause:** The checkpoint had a checksum of the values, which the reset and the deletion restore.
 - **Fix:** The checksum also covers the version of the checkpoint's own write. That write covers all refs, so each later write of a ref, and each removal of a tombstone, has a higher version. `GET /REPO?write_versions=true` reports the highest one.
 - **Limit:** Each successful run renews the checkpoint. A commit or ref that the source gains only after such a run counts as new, as documented, once its removal has left the history.
-- **Cost:** Up to three more reads of all refs per import. A rename or a change of the settings hides earlier writes, so it counts as one: if the checkpoint is then older than `retention`, or the history has had a purge, a mirror needs `--overwrite` once.
+- **Cost:** Up to three more reads of all refs per import.
 - **Test:** `transfer::fast_forward_undoes_no_expired_pushes_that_have_returned_to_the_checkpoint`.

@@ -1,6 +1,6 @@
 # B853: an import into an unfinished or empty repository undoes a deletion
 
-- **Status:** fixed, except for [B953](b953-import-into-emptied-repository.md). It was a remainder of B761.
+- **Status:** fixed, with its remainder [B953](b953-import-into-emptied-repository.md). It was a remainder of B761.
 - **Finder:** an independent tester (a model).
 - **Symptom:** An import or restore without `--overwrite` created a ref that a client had deleted, if an earlier transfer had failed, or if the repository had neither refs nor a checkpoint.
 - **Cause:** The check of the history was skipped in those states.

@@ -1,6 +1,6 @@
 # B921: a secret stays in the export of a purged fork
 
-- **Status:** fixed in the manual, except for [B958](b958-secret-stays-in-earlier-export-of-purged-fork.md).
+- **Status:** fixed in the manual, with its remainder [B958](b958-secret-stays-in-earlier-export-of-purged-fork.md).
 - **Finder:** an independent tester (a model).
 - **Symptom:** After all steps of "Remove a leaked secret", the export of a fork that was purged earlier still had the secret, and a restore served it.
 - **Cause:** An erasure names no purged fork, and no command lists former names. Step 5 covered only the names that the operator knew.
