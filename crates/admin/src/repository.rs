@@ -216,7 +216,7 @@ pub(crate) fn run_repository_command(
 
 /// Returns the response to the `PATCH` with `request`, if that is confirmed to change no setting.
 ///
-/// The receipt of an idempotency key would be a write of the root, which outdates an import checkpoint. With
+/// The receipt of an idempotency key would be a write of the root, which can outdate an import checkpoint. With
 /// `old_settings_version`, no duplicate of this request can change a setting, so it needs no key.
 fn confirm_unchanged_settings(client: &Client, name: &RepositoryName, request: &Value) -> Option<Value> {
     let path = format!("repos/{name}");
