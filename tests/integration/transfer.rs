@@ -552,6 +552,8 @@ fn fast_forward_follows_keyed_changes_of_the_settings_and_the_name() {
     expect_success(&mut create_import(&cluster, "reconfigured/old", local.get_path()));
     let remote = cluster.open_remote("reconfigured/old");
     remote.call_api(EAST_1, "POST", "/gc", &json!({"retention_seconds": 0})).expect_status(200);
+    // The purge has written an internal register, which only a later checkpoint covers.
+    expect_success(&mut create_import(&cluster, "reconfigured/old --fast-forward", local.get_path()));
     cluster.run_admin("repo update reconfigured/old --read-only true");
     cluster.run_admin("repo rename reconfigured/old reconfigured/new");
     local.commit_file("file", "2");
