@@ -471,10 +471,21 @@ fn fast_forward_undoes_no_expired_deletion_after_the_clocks_are_set_back() {
     let (local, remote) = (GitRepository::create_empty(), cluster.open_remote("clocks/app"));
     local.commit_file("file", "1");
     local.run_git(&["branch", "topic"]);
-    let mut import = create_import(&cluster, "clocks/app --fast-forward", local.get_path());
+    // `--dir` does not find the replaced processes.
+    let url = &cluster.get_node(EAST_1).url;
+    let create_admin_command = |line: &str| {
+        let mut command = create_command(&line.split(' ').collect::<Vec<_>>());
+        command.args(["--url", url]).env("REFQUORUM_TOKEN", &cluster.description.admin_token);
+        command
+    };
+    let mut import = create_admin_command("repo import clocks/app --fast-forward");
+    import.arg(local.get_path());
     expect_success(&mut import);
     local.run_git(&["push", &remote.get_url(EAST_1), ":refs/heads/topic"]);
-    wait_for_history_expiry(&cluster, &remote.name);
+    wait_until("the ref history is empty", || {
+        expect_success(&mut create_admin_command("repo gc clocks/app"));
+        expect_success(&mut create_admin_command("repo history clocks/app refs/heads/topic")).is_empty()
+    });
     // A write of the root must keep the age of the checkpoint.
     remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 1 << 30})).expect_status(200);
     nodes.iter().for_each(|node| node.set_clock_offset(-120));
