@@ -184,7 +184,7 @@ impl Repositories {
                     && let ReceiptState::Committed(result) = self.read_receipt_of_name(&receipt).await?
                 {
                     crate::repetition::record_repetition();
-                    return Ok(result.into());
+                    return Ok((*result).into());
                 }
                 let live = self.resolve_name(name).await?.filter(|resolution| resolution.is_valid());
                 let purged_ids = self.read_purged_ids(name).await?;

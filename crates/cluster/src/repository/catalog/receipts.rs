@@ -92,7 +92,7 @@ pub(super) enum ReceiptState {
     /// Has the value of the register.
     ProposedRejection(Bytes),
     Rejected(Rejection),
-    Committed(CatalogResult),
+    Committed(Box<CatalogResult>),
 }
 
 /// Deletes the expired ones among the receipts of a name that follow `digest`, which are a random sample.
@@ -214,7 +214,7 @@ impl Repositories {
         records: &[&RootRecord],
     ) -> Result<ReceiptState> {
         if let Some(record) = records.iter().find(|record| record.receipt.as_ref() == Some(receipt)) {
-            return Ok(ReceiptState::Committed(CatalogResult::from_record(record)));
+            return Ok(ReceiptState::Committed(Box::new(CatalogResult::from_record(record))));
         }
         let (repository, name) = (self.get_catalog_id(&receipt.name)?, receipt.digest.build_register_name());
         let register = self.read_catalog_register(ReadRegister { repository, name }).await?;
@@ -224,7 +224,7 @@ impl Repositories {
         Ok(match StoredRejection::decode_register(&bytes)? {
             Some(StoredRejection::Proposed { .. }) => ReceiptState::ProposedRejection(bytes),
             Some(StoredRejection::Final(rejection)) => ReceiptState::Rejected(rejection),
-            None => ReceiptState::Committed(decode_value(&bytes)?),
+            None => ReceiptState::Committed(Box::new(decode_value(&bytes)?)),
         })
     }
 
@@ -274,7 +274,7 @@ impl Repositories {
                 ReceiptState::Rejected(rejection) => return Err(rejection.into()),
                 ReceiptState::Committed(result) => {
                     crate::repetition::record_repetition();
-                    return Ok(Some(result));
+                    return Ok(Some(*result));
                 }
             }
         }

@@ -98,7 +98,7 @@ impl Repositories {
             match self.read_receipt_of_name(&receipt).await? {
                 ReceiptState::Committed(result) => {
                     crate::repetition::record_repetition();
-                    return Ok(result.into());
+                    return Ok((*result).into());
                 }
                 ReceiptState::Rejected(earlier_rejection) => return Err(earlier_rejection.into()),
                 ReceiptState::ProposedRejection(bytes) if proposal.as_ref() == Some(&bytes) => {
