@@ -465,6 +465,39 @@ fn fast_forward_undoes_no_expired_pushes_that_have_returned_to_the_checkpoint() 
 }
 
 #[test]
+fn fast_forward_undoes_no_expired_deletion_after_the_clocks_are_set_back() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1", "--set=retention=2s"]);
+    let nodes = NODES.map(|name| PreloadedNode::replace_process(&cluster, name));
+    let (local, remote) = (GitRepository::create_empty(), cluster.open_remote("clocks/app"));
+    local.commit_file("file", "1");
+    local.run_git(&["branch", "topic"]);
+    // `--dir` does not find the replaced processes.
+    let url = &cluster.get_node(EAST_1).url;
+    let create_admin_command = |line: &str| {
+        let mut command = create_command(&line.split(' ').collect::<Vec<_>>());
+        command.args(["--url", url]).env("REFQUORUM_TOKEN", &cluster.description.admin_token);
+        command
+    };
+    let mut import = create_admin_command("repo import clocks/app --fast-forward");
+    import.arg(local.get_path());
+    expect_success(&mut import);
+    local.run_git(&["push", &remote.get_url(EAST_1), ":refs/heads/topic"]);
+    wait_until("the ref history is empty", || {
+        expect_success(&mut create_admin_command("repo gc clocks/app"));
+        expect_success(&mut create_admin_command("repo history clocks/app refs/heads/topic")).is_empty()
+    });
+    // A write of the root must keep the age of the checkpoint.
+    remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 1 << 30})).expect_status(200);
+    nodes.iter().for_each(|node| node.set_clock_offset(-120));
+    // The nodes measure the cluster time shortly after a jump.
+    for _ in 0..5 {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        assert_contains(&expect_failure(&mut import), "may have changed since the last import");
+    }
+    assert!(!remote.list_refs(WEST_1).contains_key("refs/heads/topic"));
+}
+
+#[test]
 fn import_into_an_unfinished_or_empty_repository_undoes_no_deletion() {
     let cluster = TestCluster::start_private(&["--set=group_count=1", "--set=retention=2s"]);
     let local = GitRepository::create_empty();
@@ -503,6 +536,40 @@ fn import_resumes_and_fills_an_unused_repository_after_retention() {
         expect_success(&mut create_import(&cluster, &remote.name, local.get_path()));
         assert_eq!(remote.list_refs(WEST_1), local.list_refs());
     }
+}
+
+#[test]
+fn import_into_an_emptied_repository_undoes_no_deletion_that_a_write_of_the_root_hides() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1", "--set=retention=2s"]);
+    let (local, remote) = (GitRepository::create_empty(), cluster.open_remote("emptied/app"));
+    local.commit_file("file", "1");
+    local.run_git(&["branch", "topic"]);
+    remote.call_api(EAST_1, "PUT", "", &json!({})).expect_status(201);
+    for refspec in ["topic", ":refs/heads/topic"] {
+        local.run_git(&["push", &remote.get_url(EAST_1), refspec]);
+    }
+    remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 1 << 30})).expect_status(200);
+    wait_for_history_expiry(&cluster, &remote.name);
+    let mut import = create_import(&cluster, &remote.name, local.get_path());
+    assert_contains(&expect_failure(&mut import), "may have changed since the last import");
+    assert!(remote.list_refs(WEST_1).is_empty());
+    expect_success(import.arg("--overwrite"));
+}
+
+#[test]
+fn fast_forward_follows_keyed_changes_of_the_settings_and_the_name() {
+    let (cluster, local) = (TestCluster::get_shared(), GitRepository::create_empty());
+    local.commit_file("file", "1");
+    expect_success(&mut create_import(&cluster, "reconfigured/old", local.get_path()));
+    let remote = cluster.open_remote("reconfigured/old");
+    remote.call_api(EAST_1, "POST", "/gc", &json!({"retention_seconds": 0})).expect_status(200);
+    // The purge has written an internal register, which only a later checkpoint covers.
+    expect_success(&mut create_import(&cluster, "reconfigured/old --fast-forward", local.get_path()));
+    cluster.run_admin("repo update reconfigured/old --read-only true");
+    cluster.run_admin("repo rename reconfigured/old reconfigured/new");
+    local.commit_file("file", "2");
+    expect_success(&mut create_import(&cluster, "reconfigured/new --fast-forward", local.get_path()));
+    assert_eq!(cluster.open_remote("reconfigured/new").list_refs(WEST_1), local.list_refs());
 }
 
 #[test]

@@ -5,11 +5,14 @@ use std::time::{Duration, SystemTime};
 use refquorum_replication::{Selector, Value};
 use refquorum_types::{ClusterVersion, RefName, TransferState};
 
-use crate::tables::registers::catalog::{FORK_SOURCES_NAME, ROOT_NAME};
+use crate::tables::registers::catalog::{FORK_SOURCES_NAME, ROOT_NAME, Root};
 use crate::tables::registers::fork_sources::{Serial, find_origin, list_origins};
 use crate::tables::registers::horizon::{HORIZON_NAME, Horizon};
 use crate::tables::registers::version_horizon::VERSION_HORIZON_NAME;
 use crate::{ImportCheckpoint, RefSnapshot, Repositories, Repository, Result};
+
+/// A creation that is dated further in the future has an unknown age.
+const MAX_CLUSTER_TIME_SKEW: Duration = Duration::from_secs(5);
 
 /// Register versions that show whether the refs of a repository were written, also after the expiry of the ref history.
 ///
@@ -26,6 +29,9 @@ pub struct WriteVersions {
     pub latest_deletion: u64,
     /// The version of a checkpoint that is written next.
     pub next_root: u64,
+    /// The counted writes of the root. Each raises `latest` by at least 1, so `latest - root_write_count` never
+    /// decreases. It increases with the first write of a ref after that of the root.
+    pub root_write_count: u64,
 }
 
 impl Repositories {
@@ -50,6 +56,7 @@ impl Repositories {
         Ok(ImportCheckpoint {
             refs_checksum,
             time: time.unwrap_or(SystemTime::UNIX_EPOCH).max(SystemTime::UNIX_EPOCH),
+            initial_age_milliseconds: age.as_millis().try_into().unwrap_or(u64::MAX),
         })
     }
 }
@@ -57,21 +64,29 @@ impl Repositories {
 impl Repository {
     /// Returns whether no change since `checkpoint`, or without one since the creation, has expired from the ref history.
     /// A purge records no time, so any purge counts as later. `snapshot` is from [`Self::read_root_and_erasure_version`].
-    /// Returns `None` below cluster version 8.
-    pub fn is_checkpoint_within_retention(
+    pub async fn is_checkpoint_within_retention(
         &self,
         snapshot: &RefSnapshot,
         checkpoint: Option<ImportCheckpoint>,
-    ) -> Option<bool> {
+    ) -> Result<bool> {
         let context = &self.repositories.context;
         let is_purged =
             [HORIZON_NAME, VERSION_HORIZON_NAME].iter().any(|name| snapshot.0.get_value(name).is_some());
         let start_time = checkpoint.map(|checkpoint| checkpoint.time).or(self.entry.created_at);
-        let is_recent = |time| {
-            context.estimate_cluster_time().duration_since(time).unwrap_or_default()
-                < context.config.retention
+        let is_recent = |time| match context.estimate_cluster_time().duration_since(time) {
+            Ok(age) => age < context.config.retention,
+            Err(error) => checkpoint.is_some() || error.duration() <= MAX_CLUSTER_TIME_SKEW,
         };
-        context.has_version(ClusterVersion::V8).then(|| !is_purged && start_time.is_some_and(is_recent))
+        if is_purged || !start_time.is_some_and(is_recent) {
+            return Ok(false);
+        }
+        let Some(checkpoint) = checkpoint else { return Ok(true) };
+        // The history expires by the running time, which no change of the clocks affects.
+        let age = self.repositories.collector.observe_checkpoint_age(self.get_id(), &checkpoint).await;
+        let age = age.ok_or_else(|| {
+            context.build_no_quorum_error("fewer than three replicas have reported the age of the checkpoint")
+        })?;
+        Ok(age < context.config.retention)
     }
 
     /// Takes time in proportion to the number of refs.
@@ -92,7 +107,9 @@ impl Repository {
                 }
             }
         }
-        Ok(WriteVersions { root, latest, latest_deletion, next_root: max_version + 1 })
+        let root_write_count =
+            Root::decode_register(registers.get_value(ROOT_NAME.as_str()))?.get_write_count();
+        Ok(WriteVersions { root, latest, latest_deletion, next_root: max_version + 1, root_write_count })
     }
 
     /// Returns the first repository from which this one descends through forks and restores. `snapshot` is from

@@ -131,6 +131,8 @@ struct VersionsDescription {
     latest_deletion: u64,
     /// The value of `root` and `latest` if the next write is a `PATCH` with `import_checkpoint`.
     next_root: u64,
+    /// At most the number of writes to the whole repository. `latest` exceeds it once a ref has been written.
+    root_write_count: u64,
 }
 
 /// The state that the last import or restore has left.
@@ -139,8 +141,9 @@ struct CheckpointDescription {
     /// Null if none has been recorded.
     refs_checksum: Option<String>,
     /// Whether the checkpoint, or without one the creation of the repository, is known to be younger than `retention`.
-    /// It is false once the ref history has had a purge.
-    is_within_retention: bool,
+    /// It is false once the ref history has had a purge. Present only with the parameter `write_versions`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    is_within_retention: Option<bool>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -163,7 +166,7 @@ fn format_repository_id(id: &RepositoryId) -> String {
     format_serial(serial)
 }
 
-fn format_serial(serial: &Serial) -> String {
+pub(super) fn format_serial(serial: &Serial) -> String {
     serial.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
@@ -251,9 +254,10 @@ fn may_be_earlier_exporter(call: &Call<'_>) -> bool {
 pub(crate) async fn describe_repository(call: &Call<'_>, repository: &Repository) -> Result<Response> {
     let mut write_versions = None;
     if call.parse_parameter("write_versions")? == Some(true) {
-        let WriteVersions { root, latest, latest_deletion, next_root } =
+        let WriteVersions { root, latest, latest_deletion, next_root, root_write_count } =
             repository.read_write_versions().await?;
-        write_versions = Some(VersionsDescription { root, latest, latest_deletion, next_root });
+        write_versions =
+            Some(VersionsDescription { root, latest, latest_deletion, next_root, root_write_count });
     }
     let (snapshot, erasure_version) = repository.read_root_and_erasure_version().await?;
     let (settings, settings_version) = repository.get_versioned_settings(&snapshot)?;
@@ -268,7 +272,11 @@ pub(crate) async fn describe_repository(call: &Call<'_>, repository: &Repository
         ));
     }
     let checkpoint = settings.import_checkpoint;
-    let describe_checkpoint = |is_within_retention| CheckpointDescription {
+    let mut is_within_retention = None;
+    if write_versions.is_some() {
+        is_within_retention = Some(repository.is_checkpoint_within_retention(&snapshot, checkpoint).await?);
+    }
+    let describe_checkpoint = || CheckpointDescription {
         refs_checksum: checkpoint.map(|checkpoint| format!("{:032x}", checkpoint.refs_checksum)),
         is_within_retention,
     };
@@ -279,9 +287,12 @@ pub(crate) async fn describe_repository(call: &Call<'_>, repository: &Repository
         settings: SettingsDescription::new(summary, settings),
         settings_version,
         erasure_version,
-        import_checkpoint: repository
-            .is_checkpoint_within_retention(&snapshot, checkpoint)
-            .map(describe_checkpoint),
+        import_checkpoint: call
+            .server
+            .cluster
+            .context
+            .has_version(ClusterVersion::V8)
+            .then(describe_checkpoint),
         write_versions,
         stored_bytes: repository.read_stored_bytes().await?,
         replicas: repository.list_replica_names(),
