@@ -13,6 +13,7 @@ mod objects;
 mod patch_hashes;
 mod renames;
 mod repeated_edits;
+mod shared_edits;
 mod source_renames;
 mod tree_edits;
 mod trees;
@@ -31,6 +32,7 @@ use self::budget::MAX_LANDING_COST;
 use self::edit_filter::UndoFilter;
 use self::landed::SourceHistory;
 use self::objects::NewObjects;
+use self::shared_edits::{SharedEdits, append_distinct_edits, append_edits};
 use self::source_renames::SourceStep;
 use self::trees::merge_trees;
 use crate::error::{check_limit, quote_bytes};
@@ -347,8 +349,9 @@ impl<'a> BatchBuilder<'a> {
             let trees =
                 [self.objects.find_root_tree(&parent)?, self.objects.find_root_tree(&self.tip)?, source.tree];
             let result = (self.check_merge_result(trees, merged_tree))
-                .and_then(|()| self.check_merged_files(commits, history, &copies, [base_tree, merged_tree]));
-            if !matches!(result, Ok(true) | Err(MergeError::Conflict(_))) {
+                .and_then(|()| self.check_merged_files(commits, history, &copies, [base_tree, merged_tree]))
+                .and_then(|shared_edits| self.check_shared_edits(shared_edits, trees, merged_tree));
+            if !matches!(result, Ok(false) | Err(MergeError::Conflict(_))) {
                 return result.map(drop);
             }
             // Only a rebase accounts for the new commits that have landed without a record.
@@ -358,19 +361,21 @@ impl<'a> BatchBuilder<'a> {
             self.objects.truncate_objects(object_count);
             return Ok(());
         }
-        self.check_merged_files(commits, history, &copies, [base_tree, merged_tree]).map(drop)
+        let shared_edits = self.check_merged_files(commits, history, &copies, [base_tree, merged_tree])?;
+        let trees = [base_tree, self.objects.find_root_tree(&self.tip)?, source.tree];
+        self.check_shared_edits(shared_edits, trees, merged_tree).map(drop)
     }
 
     /// The part of [`Self::check_landed_commits`] that compares single files. `copies` have the records of `commits`.
     ///
-    /// Returns whether the branch may have made an edit of a commit that has no record.
+    /// Returns the edits of the commits without a record that the branch has made too.
     fn check_merged_files(
         &mut self,
         commits: &[CommitSummary],
         history: &mut SourceHistory,
         copies: &[ObjectId],
         [base_tree, merged_tree]: [ObjectId; 2],
-    ) -> MergeResult<bool> {
+    ) -> MergeResult<SharedEdits> {
         let (source, mut steps) = (&commits[commits.len() - 1], self.list_source_steps(commits, history)?);
         let mut patches = Vec::from_iter(steps.iter().filter(|step| !step.has_landed).map(|step| step.patch));
         let (result, total_patch) =
@@ -382,18 +387,21 @@ impl<'a> BatchBuilder<'a> {
             self.check_source_renames(history, &[step], result)?;
         }
         steps.iter_mut().for_each(|step| step.commit = source.oid);
-        self.check_source_renames(history, &steps, result)?;
+        let renamed_edits = self.check_source_renames(history, &steps, result)?;
         let is_commit_patch = patches.first() == Some(&total_patch);
         patches.insert(0, total_patch);
         patches.dedup();
-        let (mut filter, mut has_similar_commit) = (UndoFilter::default(), false);
+        let (mut filter, mut shared_edits) = (UndoFilter::default(), SharedEdits::new());
         for (index, patch) in patches.into_iter().enumerate() {
             let similar_commits = self.list_similar_commits(history, source.oid, patch)?;
-            has_similar_commit |= (index > 0 || is_commit_patch) && !similar_commits.is_empty();
-            self.check_repeated_edits(history, (source.oid, patch), result, similar_commits)?;
+            let edits = self.check_repeated_edits(history, (source.oid, patch), result, similar_commits)?;
+            if index > 0 || is_commit_patch {
+                append_edits(&mut shared_edits, edits);
+            }
             self.check_omitted_edits(&mut filter, patch, [base_tree, source.tree, merged_tree])?;
         }
-        Ok(has_similar_commit)
+        append_distinct_edits(&mut shared_edits, renamed_edits);
+        Ok(shared_edits)
     }
 
     /// Returns the result of `build_tree`, and discards its objects.

@@ -9,6 +9,7 @@ use super::landed::{Patch, SourceHistory, adds_edit, may_be_rename, test_edit};
 use super::objects::NewObjects;
 use super::patch_hashes::{ChangedPaths, MAX_SEARCHED_ENTRY_COUNT};
 use super::renames::{Destination, RenameSearch};
+use super::shared_edits::{SharedEdit, SharedEdits};
 use super::tree_edits::{Path, Version, apply_edits, charge_path, find_version, visit_common_files};
 use super::{BatchBuilder, MergeResult};
 use crate::Result;
@@ -27,6 +28,8 @@ struct RepetitionCheck {
     /// Each element has the files of one commit, and a tree that has them.
     pending_paths: Vec<(ObjectId, FormerPaths)>,
     conflicts: Conflicts,
+    /// The edits of the checked patch that the branch has made, one for each path.
+    shared_edits: SharedEdits,
 }
 
 impl RepetitionCheck {
@@ -66,6 +69,11 @@ impl RepetitionCheck {
                 }
                 if earlier[0] != earlier[1] && adds_edit(objects, earlier, edit)? {
                     self.check_result(objects, checked_path, edit)?;
+                    if !self.shared_edits.contains_key(checked_path) {
+                        charge_path(objects, checked_path)?;
+                        let shared_edit = SharedEdit { edit, branch_version: earlier[1] };
+                        self.shared_edits.insert(checked_path.to_vec(), vec![shared_edit]);
+                    }
                 }
                 Ok(())
             })?;
@@ -115,16 +123,17 @@ impl BatchBuilder<'_> {
     /// Fails if `result` adds the edit of `patch` to a file to which the branch has added it before, unless the tip still
     /// has it. An earlier commit of the source has undone it then, and not the branch.
     ///
-    /// `similar_commits` are the result of [`Self::list_similar_commits`] for `commit` and `patch`.
+    /// `similar_commits` are the result of [`Self::list_similar_commits`] for `commit` and `patch`. Returns the edits of
+    /// `patch` that the branch has made.
     pub(super) fn check_repeated_edits(
         &mut self,
         history: &mut SourceHistory,
         (commit, patch): (ObjectId, Patch),
         result: Patch,
         similar_commits: Vec<(ObjectId, Patch)>,
-    ) -> MergeResult<()> {
+    ) -> MergeResult<SharedEdits> {
         if similar_commits.is_empty() {
-            return Ok(());
+            return Ok(SharedEdits::new());
         }
         let object_count = self.objects.count_objects();
         let mut check = RepetitionCheck {
@@ -134,6 +143,7 @@ impl BatchBuilder<'_> {
             visited_renames: BTreeSet::new(),
             pending_paths: Vec::new(),
             conflicts: Conflicts::default(),
+            shared_edits: SharedEdits::new(),
         };
         let base_tree = self.objects.find_root_tree(&history.get_fork_point(commit))?;
         check.compare_commits(
@@ -150,7 +160,7 @@ impl BatchBuilder<'_> {
             check.compare_commits(&self.objects, history, &commits, renamed_patch, (tree, &former_paths))?;
             self.objects.truncate_objects(object_count);
         }
-        check.conflicts.check_empty()
+        check.conflicts.check_empty().map(|()| check.shared_edits)
     }
 
     /// Like [`Self::check_repeated_edits`], for the paths of `result` if it applies `patch` across a rename.
@@ -169,6 +179,6 @@ impl BatchBuilder<'_> {
             return Ok(());
         }
         let similar_commits = self.list_similar_commits(history, commit, result)?;
-        self.check_repeated_edits(history, (commit, result), result, similar_commits)
+        self.check_repeated_edits(history, (commit, result), result, similar_commits).map(drop)
     }
 }

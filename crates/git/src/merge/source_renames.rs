@@ -8,6 +8,7 @@ use super::ancestors::CommitSummary;
 use super::landed::{Patch, SourceHistory, visit_shared_edits};
 use super::patch_hashes::{ChangedPaths, MAX_SEARCHED_ENTRY_COUNT};
 use super::repeated_edits::build_patch;
+use super::shared_edits::{SharedEdits, append_distinct_edits, append_edits};
 use super::tree_edits::{Version, charge_path, find_version, is_regular_file, visit_common_files};
 use super::{BatchBuilder, MergeResult};
 use crate::Result;
@@ -62,7 +63,7 @@ impl BatchBuilder<'_> {
         history: &mut SourceHistory,
         steps: &[SourceStep],
         result: Patch,
-    ) -> MergeResult<()> {
+    ) -> MergeResult<SharedEdits> {
         let mut files = BTreeMap::new();
         for step in steps {
             let origin_tree = self.objects.find_root_tree(&history.get_fork_point(step.commit))?;
@@ -71,7 +72,7 @@ impl BatchBuilder<'_> {
             }
         }
         if files.is_empty() {
-            return Ok(());
+            return Ok(SharedEdits::new());
         }
         let step_edits = steps.iter().map(|step| self.follow_files(history, step, &mut files));
         let step_edits = step_edits.collect::<Result<Vec<_>>>()?;
@@ -82,7 +83,7 @@ impl BatchBuilder<'_> {
                 |tree, path| find_version(&self.objects, tree, path).map(|file| file.filter(is_regular_file));
             let tip_version = find_file(result[0], &path)?.or(find_file(result[0], &original_path)?);
             let versions = [tip_version, find_file(result[1], &path)?];
-            if versions.contains(&None) || versions[0] == versions[1] {
+            if versions.contains(&None) {
                 continue;
             }
             match results.iter_mut().find(|result| !result.contains_key(&original_path)) {
@@ -90,8 +91,9 @@ impl BatchBuilder<'_> {
                 None => results.push(Modifications::from([(original_path, versions)])),
             }
         }
-        let object_count = self.objects.count_objects();
+        let (object_count, mut all_edits) = (self.objects.count_objects(), SharedEdits::new());
         for result in results {
+            let mut shared_edits = SharedEdits::new();
             for (step, edits) in steps.iter().zip(&step_edits) {
                 let edits = edits.iter().filter(|(path, _)| result.contains_key(*path));
                 if edits.clone().next().is_none() {
@@ -101,11 +103,14 @@ impl BatchBuilder<'_> {
                 let (patch, result) =
                     (build_patch(&mut self.objects, edits)?, build_patch(&mut self.objects, results)?);
                 let similar_commits = self.list_similar_commits(history, step.commit, patch)?;
-                self.check_repeated_edits(history, (step.commit, patch), result, similar_commits)?;
+                let edits =
+                    self.check_repeated_edits(history, (step.commit, patch), result, similar_commits)?;
+                append_edits(&mut shared_edits, edits);
                 self.objects.truncate_objects(object_count);
             }
+            append_distinct_edits(&mut all_edits, shared_edits);
         }
-        Ok(())
+        Ok(all_edits)
     }
 
     /// Lists the files that `step` removes and a commit of the branch has written.

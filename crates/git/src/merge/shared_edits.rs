@@ -1,0 +1,92 @@
+//! Corrects the base of a merge for the edits that both sides have made, as by a cherry-pick.
+//!
+//! Git's base lacks such an edit, so its revert on one side equals no change, and the other side's version wins.
+
+use std::collections::BTreeMap;
+
+use refquorum_types::ObjectId;
+
+use super::landed::test_edit;
+use super::lines::merge_blobs;
+use super::objects::NewObjects;
+use super::tree_edits::{Version, apply_edits, find_version, is_regular_file};
+use super::trees::merge_values;
+use super::{BatchBuilder, MergeResult};
+use crate::{ObjectKind, Result};
+
+/// An edit of one file by a commit of the source, which a commit of the branch has made too.
+pub(super) struct SharedEdit {
+    pub edit: [Version; 2],
+    /// The file in that commit of the branch.
+    pub branch_version: Version,
+}
+
+/// The shared edits of each path, oldest first.
+pub(super) type SharedEdits = BTreeMap<Vec<Vec<u8>>, Vec<SharedEdit>>;
+
+pub(super) fn append_edits(edits: &mut SharedEdits, new_edits: SharedEdits) {
+    new_edits.into_iter().for_each(|(path, new_edits)| edits.entry(path).or_default().extend(new_edits));
+}
+
+/// Appends those of `new_edits` that `edits` lacked before the call.
+pub(super) fn append_distinct_edits(edits: &mut SharedEdits, new_edits: SharedEdits) {
+    for (path, mut new_edits) in new_edits {
+        let edits = edits.entry(path).or_default();
+        new_edits.retain(|new| edits.iter().all(|old| old.edit != new.edit));
+        edits.extend(new_edits);
+    }
+}
+
+/// Applies a shared edit to the base's `version`. Returns `None` if it depends on an edit that only the source has made.
+fn apply_shared_edit(
+    objects: &mut NewObjects<'_>,
+    version: Version,
+    &SharedEdit { edit: [old, new], branch_version }: &SharedEdit,
+) -> Result<Option<Version>> {
+    if version == old || version == new {
+        return Ok(Some(new));
+    }
+    if let [Some(base), Some(ours), Some(theirs)] =
+        [old, version, new].map(|file| file.filter(is_regular_file))
+        && let Some(mode) = merge_values([base.0, ours.0, theirs.0])
+        && let Some(text) = merge_blobs(objects, [base.1, ours.1, theirs.1])?
+    {
+        return Ok(Some(Some((mode, objects.add_object(ObjectKind::Blob, text, None)?))));
+    }
+    // The commit of the branch may be a squash of this edit and of earlier ones.
+    Ok((test_edit(objects, branch_version, [version, new])? == Some(true)).then_some(new))
+}
+
+impl BatchBuilder<'_> {
+    /// Fails unless the merge of `trees` also results in `merged_tree` if its base has `shared_edits`.
+    ///
+    /// Returns false if one of them does not apply to the base, which omits it then.
+    pub(super) fn check_shared_edits(
+        &mut self,
+        shared_edits: SharedEdits,
+        [base_tree, tip_tree, source_tree]: [ObjectId; 3],
+        merged_tree: ObjectId,
+    ) -> MergeResult<bool> {
+        let mut is_complete = true;
+        self.probe_tree(|builder| {
+            let (objects, mut edits) = (&mut builder.objects, Vec::new());
+            for (path, shared_edits) in shared_edits {
+                let base_version = find_version(objects, base_tree, &path)?;
+                let mut version = base_version;
+                // A removal may be one half of a rename, which the merge finds only if its base has the file.
+                for shared_edit in shared_edits.iter().filter(|shared| shared.edit[1].is_some()) {
+                    let result = apply_shared_edit(objects, version, shared_edit)?;
+                    is_complete &= result.is_some();
+                    version = result.unwrap_or(version);
+                }
+                edits.extend((version != base_version).then_some((path, version)));
+            }
+            if !edits.is_empty() {
+                let tree = apply_edits(objects, Some(base_tree), &edits, 0)?.expect("each edit adds a file");
+                builder.check_merge_result([tree, tip_tree, source_tree], merged_tree)?;
+            }
+            Ok(merged_tree)
+        })?;
+        Ok(is_complete)
+    }
+}
