@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::budget::COST_PER_ITEM;
 use super::changed_regions::list_changed_regions;
+use super::landed::test_edit;
 use super::lines::{COST_PER_LINE, compute_hunks, load_text, split_lines};
 use super::objects::NewObjects;
 use super::tree_edits::{Version, is_regular_file};
@@ -134,6 +135,82 @@ fn find_hunk_context(objects: &NewObjects<'_>, [old, new]: [ObjectId; 2]) -> Res
         first_line = Some(range);
     }
     Ok(None)
+}
+
+/// Up to [`MAX_PAIR_COUNT`] lines that only the old text of an edit has, and as many that only the new one has.
+type DistinctLines = [Vec<Vec<u8>>; 2];
+
+/// Has the distinct lines of each edit that it has seen. Unlike a merge, it recognizes an edit whose adjacent lines differ.
+#[derive(Default)]
+pub(super) struct LineFilter(HashMap<[ObjectId; 2], DistinctLines>);
+
+impl LineFilter {
+    /// Returns whether `change` adds and removes the distinct lines of `edit`, and its result conflicts with `edit`.
+    pub fn adds_conflicting_edit(
+        &mut self,
+        objects: &NewObjects<'_>,
+        change: [Version; 2],
+        edit: [Version; 2],
+    ) -> Result<bool> {
+        let [Some(change_oids), Some(edit_oids)] = [change, edit].map(|versions| {
+            let [old, new] = versions.map(|version| version.filter(is_regular_file));
+            old.zip(new).map(|(old, new)| [old.1, new.1])
+        }) else {
+            return Ok(false);
+        };
+        let distinct_lines = match self.0.entry(edit_oids) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(list_distinct_lines(objects, edit_oids)?),
+        };
+        if distinct_lines.iter().all(Vec::is_empty) {
+            return Ok(false);
+        } else if distinct_lines[1].is_empty() {
+            // Any larger replacement removes these lines too.
+            let [change_growth, edit_growth] = [change_oids, edit_oids].map(|[old, new]| {
+                Result::<u64>::Ok(objects.find_size(&new)?.wrapping_sub(objects.find_size(&old)?))
+            });
+            if change_growth? != edit_growth? {
+                return Ok(false);
+            }
+        }
+        for side in [1, 0] {
+            let Some(text) = load_text(objects, &change_oids[side])? else { return Ok(false) };
+            for line_side in [1, 0] {
+                for line in &distinct_lines[line_side] {
+                    objects.budget.charge_cost(text.len())?;
+                    if contains_line(&text, line) != (line_side == side) {
+                        return Ok(false);
+                    }
+                }
+            }
+        }
+        Ok(test_edit(objects, change[1], edit)?.is_none())
+    }
+}
+
+/// Only the last line of a text can lack a newline.
+fn contains_line(text: &[u8], line: &[u8]) -> bool {
+    let is_line_start = |offset: usize| offset == 0 || text[offset - 1] == b'\n';
+    match line.ends_with(b"\n") {
+        true => memchr::memmem::find_iter(text, line).any(is_line_start),
+        false => text.ends_with(line) && is_line_start(text.len() - line.len()),
+    }
+}
+
+fn list_distinct_lines(objects: &NewObjects<'_>, [old, new]: [ObjectId; 2]) -> Result<DistinctLines> {
+    objects.budget.charge_memory(2 * BYTES_PER_OID + 2 * MAX_PAIR_COUNT * size_of::<Vec<u8>>())?;
+    let (Some(old), Some(new)) = (load_text(objects, &old)?, load_text(objects, &new)?) else {
+        return Ok(DistinctLines::default());
+    };
+    objects.budget.charge_cost(COST_PER_LINE * (split_lines(&old).count() + split_lines(&new).count()))?;
+    let distinct_lines = [[&old, &new], [&new, &old]].map(|[text, other_text]| {
+        let other_lines = HashSet::from_iter(split_lines(other_text));
+        let lines = Vec::from_iter(split_lines(text).filter(|line| !other_lines.contains(line)));
+        let step = lines.len().div_ceil(MAX_PAIR_COUNT).max(1);
+        Vec::from_iter(lines.into_iter().step_by(step).map(Vec::from))
+    });
+    objects.budget.charge_memory(distinct_lines.iter().flatten().map(Vec::len).sum())?;
+    Ok(distinct_lines)
 }
 
 /// Has the result of [`hash_hunks`] for each later change that it has seen.

@@ -11,7 +11,7 @@ use refquorum_types::ObjectId;
 use super::ancestors::{CommitSummary, MAX_RECORDED_COMMIT_COUNT, load_summary};
 use super::budget::COST_PER_ITEM;
 use super::conflicts::Conflicts;
-use super::edit_filter::{ContextFilter, EditFilter, UndoFilter};
+use super::edit_filter::{ContextFilter, EditFilter, LineFilter, UndoFilter};
 use super::lines::{is_mergeable, load_text, merge_blobs, merge_lines};
 use super::objects::NewObjects;
 use super::patch_hashes::{ChangedPaths, LineSearch, MAX_INDEXED_ENTRY_COUNT, MAX_SEARCHED_ENTRY_COUNT};
@@ -226,7 +226,7 @@ impl BatchBuilder<'_> {
         let (mut similar_commits, mut filter, mut compared_oids) =
             (Vec::new(), EditFilter::default(), OidSet::default());
         let (memory_size, mut has_partial_edit) = (self.objects.budget.get_memory_size(), false);
-        let mut context_filter = ContextFilter::default();
+        let (mut context_filter, mut line_filter) = (ContextFilter::default(), LineFilter::default());
         for search in [LineSearch::Unique, LineSearch::Exhaustive] {
             for oid in self.ancestors.list_similar_commits(&self.objects, &paths, search)? {
                 if !compared_oids.insert(oid) || !self.is_candidate(history, commit, oid)? {
@@ -258,8 +258,11 @@ impl BatchBuilder<'_> {
                         has_partial_edit |= has_pairs == Some(true);
                         return Ok(());
                     }
+                    let may_apply = std::mem::replace(&mut is_similar, true);
                     for change in changes {
-                        is_similar = is_similar && adds_edit(objects, change, edit)?;
+                        is_similar = is_similar
+                            && (may_apply && adds_edit(objects, change, edit)?
+                                || line_filter.adds_conflicting_edit(objects, change, edit)?);
                     }
                     has_partial_edit = has_partial_edit
                         || !is_similar

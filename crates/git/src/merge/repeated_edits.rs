@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use refquorum_types::ObjectId;
 
 use super::conflicts::Conflicts;
+use super::edit_filter::LineFilter;
 use super::landed::{Patch, SourceHistory, adds_edit, may_be_rename, test_edit};
 use super::objects::NewObjects;
 use super::patch_hashes::{ChangedPaths, MAX_SEARCHED_ENTRY_COUNT};
@@ -27,6 +28,7 @@ struct RepetitionCheck {
     visited_renames: BTreeSet<(ObjectId, [Vec<Vec<u8>>; 2])>,
     /// Each element has the files of one commit, and a tree that has them.
     pending_paths: Vec<(ObjectId, FormerPaths)>,
+    line_filter: LineFilter,
     conflicts: Conflicts,
     /// The edits of the checked patch that the branch has made, one for each path.
     shared_edits: SharedEdits,
@@ -67,7 +69,10 @@ impl RepetitionCheck {
                         other_paths[side].insert(other_path, (checked_path.to_vec(), edit));
                     }
                 }
-                if earlier[0] != earlier[1] && adds_edit(objects, earlier, edit)? {
+                if earlier[0] != earlier[1]
+                    && (adds_edit(objects, earlier, edit)?
+                        || self.line_filter.adds_conflicting_edit(objects, earlier, edit)?)
+                {
                     self.check_result(objects, checked_path, edit)?;
                     if !self.shared_edits.contains_key(checked_path) {
                         charge_path(objects, checked_path)?;
@@ -142,6 +147,7 @@ impl BatchBuilder<'_> {
             renames: RenameSearch::new(patch[0], result[0]),
             visited_renames: BTreeSet::new(),
             pending_paths: Vec::new(),
+            line_filter: LineFilter::default(),
             conflicts: Conflicts::default(),
             shared_edits: SharedEdits::new(),
         };
