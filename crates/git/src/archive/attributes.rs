@@ -95,12 +95,31 @@ fn visit_lines(
     Ok(())
 }
 
-/// Returns whether `subject` has, in their order, the parts of the pattern `text` that have no wildcard and precede any
-/// bracket or escape. Their outer slashes are optional, because `**/` can match nothing.
-fn contains_literals(cost: &mut TraversalCost, text: &[u8], mut subject: &[u8]) -> Result<bool> {
+/// Returns a length that covers the wildcard, escape or bracket expression at the start of `text`, and splits no other one.
+fn measure_wildcard(text: &[u8]) -> usize {
+    let members_start = match text {
+        [b'\\', _, ..] => return 2,
+        [b'[', b'!' | b'^', ..] => 2,
+        [b'[', ..] => 1,
+        _ => return 1,
+    };
+    // The first member can be `]`.
+    let end = (members_start + 1..text.len()).find(|index| text[*index] == b']');
+    match end {
+        Some(end) if memchr::memchr2(b'[', b'\\', &text[1..end]).is_none() => end + 1,
+        // After a class or an escape, any `]` may be a member, but no bracket expression ends after the last one.
+        _ => memchr::memrchr(b']', text).map_or(text.len(), |index| index + 1),
+    }
+}
+
+/// Returns whether `subject` has, in their order, the parts of the pattern `text` between its wildcards, escapes and bracket
+/// expressions. Their outer slashes are optional, because `**/` can match nothing.
+fn contains_literals(cost: &mut TraversalCost, mut text: &[u8], mut subject: &[u8]) -> Result<bool> {
     cost.charge_units((text.len() + subject.len()) / SEARCHED_BYTES_PER_COST_UNIT)?;
-    let end = memchr::memchr2(b'[', b'\\', text).unwrap_or(text.len());
-    for part in text[..end].split(|byte| matches!(byte, b'*' | b'?')) {
+    while !text.is_empty() {
+        let end = text.iter().position(|byte| matches!(byte, b'*' | b'?' | b'[' | b'\\'));
+        let (part, remainder) = text.split_at(end.unwrap_or(text.len()));
+        text = remainder.get(measure_wildcard(remainder)..).unwrap_or_default();
         let part = part.strip_prefix(b"/").unwrap_or(part);
         let literal = part.strip_suffix(b"/").unwrap_or(part);
         if !literal.is_empty() {
