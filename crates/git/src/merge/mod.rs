@@ -351,8 +351,8 @@ impl<'a> BatchBuilder<'a> {
             let result = (self.check_merge_result(trees, merged_tree))
                 .and_then(|()| self.check_merged_files(commits, history, &copies, [base_tree, merged_tree]))
                 .and_then(|shared_edits| self.check_shared_edits(shared_edits, trees, merged_tree));
-            if !matches!(result, Ok(false) | Err(MergeError::Conflict(_))) {
-                return result.map(drop);
+            if !matches!(result, Err(MergeError::Conflict(_))) {
+                return result;
             }
             // Only a rebase accounts for the new commits that have landed without a record.
             let (object_count, result) =
@@ -363,7 +363,7 @@ impl<'a> BatchBuilder<'a> {
         }
         let shared_edits = self.check_merged_files(commits, history, &copies, [base_tree, merged_tree])?;
         let trees = [base_tree, self.objects.find_root_tree(&self.tip)?, source.tree];
-        self.check_shared_edits(shared_edits, trees, merged_tree).map(drop)
+        self.check_shared_edits(shared_edits, trees, merged_tree)
     }
 
     /// The part of [`Self::check_landed_commits`] that compares single files. `copies` have the records of `commits`.

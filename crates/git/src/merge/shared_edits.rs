@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use refquorum_types::ObjectId;
 
+use super::conflicts::Conflicts;
 use super::landed::test_edit;
 use super::lines::merge_blobs;
 use super::objects::NewObjects;
@@ -59,15 +60,14 @@ fn apply_shared_edit(
 
 impl BatchBuilder<'_> {
     /// Fails unless the merge of `trees` also results in `merged_tree` if its base has `shared_edits`.
-    ///
-    /// Returns false if one of them does not apply to the base, which omits it then.
+    /// Both sides must still have each of them that does not apply to the base.
     pub(super) fn check_shared_edits(
         &mut self,
         shared_edits: SharedEdits,
         [base_tree, tip_tree, source_tree]: [ObjectId; 3],
         merged_tree: ObjectId,
-    ) -> MergeResult<bool> {
-        let mut is_complete = true;
+    ) -> MergeResult<()> {
+        let mut conflicts = Conflicts::default();
         self.probe_tree(|builder| {
             let (objects, mut edits) = (&mut builder.objects, Vec::new());
             for (path, shared_edits) in shared_edits {
@@ -75,9 +75,17 @@ impl BatchBuilder<'_> {
                 let mut version = base_version;
                 // A removal may be one half of a rename, which the merge finds only if its base has the file.
                 for shared_edit in shared_edits.iter().filter(|shared| shared.edit[1].is_some()) {
-                    let result = apply_shared_edit(objects, version, shared_edit)?;
-                    is_complete &= result.is_some();
-                    version = result.unwrap_or(version);
+                    if let Some(new_version) = apply_shared_edit(objects, version, shared_edit)? {
+                        version = new_version;
+                        continue;
+                    }
+                    for tree in [tip_tree, source_tree] {
+                        if test_edit(objects, find_version(objects, tree, &path)?, shared_edit.edit)?
+                            != Some(true)
+                        {
+                            conflicts.add_path(&path);
+                        }
+                    }
                 }
                 edits.extend((version != base_version).then_some((path, version)));
             }
@@ -87,6 +95,6 @@ impl BatchBuilder<'_> {
             }
             Ok(merged_tree)
         })?;
-        Ok(is_complete)
+        conflicts.check_empty()
     }
 }
