@@ -375,13 +375,14 @@ impl BatchBuilder<'_> {
         conflicts.check_empty()
     }
 
-    /// Returns the first of `commits` that is the result of applying `patch` to its parent.
+    /// Returns the first of `commits` that is the result of applying `patch` to its parent. An empty commit is no
+    /// copy, although each patch that its parent already has would give its tree.
     pub(super) fn find_copy(
         &mut self,
         patch: Patch,
         commits: &[(ObjectId, Patch)],
     ) -> MergeResult<Option<ObjectId>> {
-        for &(oid, [parent_tree, tree]) in commits {
+        for &(oid, [parent_tree, tree]) in commits.iter().filter(|(_, [old, new])| old != new) {
             match self
                 .probe_tree(|builder| merge_trees(&mut builder.objects, [patch[0], parent_tree, patch[1]]))
             {
