@@ -34,6 +34,8 @@ pub(super) struct SourceHistory {
     pub landed_oids: OidSet,
     /// The commit of the source for which a commit of the branch stands.
     pub originals: OidMap<ObjectId>,
+    /// The trees before and after each commit that a rebase has applied.
+    pub rebased_patches: OidMap<Patch>,
     /// For a commit with one parent, its nearest ancestor that is a merge commit or belongs to the branch.
     fork_points: OidMap<ObjectId>,
     /// A fork point, and the stored commits of the branch that it does not reach.

@@ -239,6 +239,7 @@ impl<'a> BatchBuilder<'a> {
                 self.objects.copy_object(commit.oid, ObjectKind::Commit, None)?;
                 load_summary(&self.objects, commit.oid)?
             } else if let Some(tree) = self.rebase_tree(commit, history, tip_tree)? {
+                history.rebased_patches.insert(commit.oid, [tip_tree, tree]);
                 self.add_commit(tree, &[tip], self.copy_text(&commit.oid, None)?, &[commit.oid])?
             } else {
                 effect.skipped_oids.push(commit.oid);
@@ -383,7 +384,8 @@ impl<'a> BatchBuilder<'a> {
         self.check_restored_edits(copies, &patches, result)?;
         self.check_renamed_edits(history, source.oid, total_patch, result)?;
         if patches != [total_patch] {
-            let step = SourceStep { commit: source.oid, patch: total_patch, has_landed: false };
+            let step =
+                SourceStep { commit: source.oid, patch: total_patch, has_landed: false, rebased_patch: None };
             self.check_source_renames(history, &[step], result)?;
         }
         steps.iter_mut().for_each(|step| step.commit = source.oid);

@@ -22,6 +22,8 @@ pub(super) struct SourceStep {
     pub commit: ObjectId,
     pub patch: Patch,
     pub has_landed: bool,
+    /// The trees before and after the step in a rebase that applies it.
+    pub rebased_patch: Option<Patch>,
 }
 
 /// A file that the branch has changed and the source has renamed.
@@ -46,12 +48,13 @@ impl BatchBuilder<'_> {
                 (self.objects.find_root_tree(&parent)?, history.get_fork_point(parent));
             if fork_point != parent && history.landed_oids.contains(&parent) {
                 let patch = [self.objects.find_root_tree(&fork_point)?, parent_tree];
-                steps.push(SourceStep { commit: parent, patch, has_landed: true });
+                steps.push(SourceStep { commit: parent, patch, has_landed: true, rebased_patch: None });
             }
             steps.push(SourceStep {
                 commit: commit.oid,
                 patch: [parent_tree, commit.tree],
                 has_landed: false,
+                rebased_patch: history.rebased_patches.get(&commit.oid).copied(),
             });
         }
         Ok(steps)
@@ -76,6 +79,20 @@ impl BatchBuilder<'_> {
         }
         let step_edits = steps.iter().map(|step| self.follow_files(history, step, &mut files));
         let step_edits = step_edits.collect::<Result<Vec<_>>>()?;
+        let object_count = self.objects.count_objects();
+        // A later step may change the lines of an edit, so that `result` has only a part of it.
+        for (step, [edits, rebased_edits]) in steps.iter().zip(&step_edits) {
+            if !rebased_edits.is_empty() {
+                let edits = rebased_edits.keys().map(|path| (path, &edits[path]));
+                let (patch, result) = (
+                    build_patch(&mut self.objects, edits)?,
+                    build_patch(&mut self.objects, rebased_edits.iter())?,
+                );
+                let similar_commits = self.list_similar_commits(history, step.commit, patch)?;
+                self.check_repeated_edits(history, (step.commit, patch), result, similar_commits)?;
+                self.objects.truncate_objects(object_count);
+            }
+        }
         // A file with several possible paths is in several elements.
         let mut results = Vec::<Modifications>::new();
         for (path, RenamedFile { original_path, .. }) in files {
@@ -91,10 +108,10 @@ impl BatchBuilder<'_> {
                 None => results.push(Modifications::from([(original_path, versions)])),
             }
         }
-        let (object_count, mut all_edits) = (self.objects.count_objects(), SharedEdits::new());
+        let mut all_edits = SharedEdits::new();
         for result in results {
             let mut shared_edits = SharedEdits::new();
-            for (step, edits) in steps.iter().zip(&step_edits) {
+            for (step, [edits, _]) in steps.iter().zip(&step_edits) {
                 let edits = edits.iter().filter(|(path, _)| result.contains_key(*path));
                 if edits.clone().next().is_none() {
                     continue;
@@ -140,34 +157,45 @@ impl BatchBuilder<'_> {
         Ok(removed_paths)
     }
 
-    /// Applies the renames of `step` to the keys of `files`. Returns its new edits of them, by their original paths.
+    /// Applies the renames of `step` to the keys of `files`. Returns its new edits of them, and their results in a
+    /// rebase, by their original paths.
     fn follow_files(
         &self,
         history: &mut SourceHistory,
         step: &SourceStep,
         files: &mut BTreeMap<OwnedPath, RenamedFile>,
-    ) -> Result<Modifications> {
+    ) -> Result<[Modifications; 2]> {
+        let mut rebased_edits = Modifications::new();
         let (objects, mut edits, mut renamed_files) = (&self.objects, Modifications::new(), Vec::new());
         visit_common_files(objects, [step.patch], &mut |path, [mut edit]| {
             let Some(RenamedFile { original_path, origin_tree }) = files.get(path).cloned() else {
                 return Ok(());
             };
             charge_path(objects, &original_path)?;
+            let mut last_path = path.to_vec();
             if edit[1].is_none() {
                 files.remove(path);
                 for new_path in history.list_new_paths(objects, origin_tree, step.patch, path)? {
                     edit[1] = find_version(objects, step.patch[1], &new_path)?;
                     let file =
                         RenamedFile { original_path: original_path.clone(), origin_tree: step.patch[1] };
+                    last_path.clone_from(&new_path);
                     renamed_files.push((new_path, file));
                 }
             }
             if !step.has_landed && !edit.contains(&None) && edit[0] != edit[1] {
+                if let Some([old, new]) = step.rebased_patch {
+                    let versions =
+                        [find_version(objects, old, path)?, find_version(objects, new, &last_path)?];
+                    if versions.iter().all(|version| version.as_ref().is_some_and(is_regular_file)) {
+                        rebased_edits.insert(original_path.clone(), versions);
+                    }
+                }
                 edits.insert(original_path, edit);
             }
             Ok(())
         })?;
         files.extend(renamed_files);
-        Ok(edits)
+        Ok([edits, rebased_edits])
     }
 }
