@@ -201,6 +201,35 @@ fn archives_long_paths_that_all_have_the_longest_literal_of_each_pattern() {
     compare_with_git(&GitDirectory::init_repository(SHA1), &files);
 }
 
+/// B1071
+#[test]
+fn archives_long_paths_under_patterns_with_an_early_bracket_or_escape() {
+    let format_rule = |index: usize| {
+        let prefix = ["[Ss]rc", "[[:lower:]]rc", "\\src"][index % 3];
+        format!("**/{prefix}/test/resources/**/kind{index:03}/*.bin eol=crlf\n")
+    };
+    let attributes = String::from_iter((0..200).map(format_rule));
+    let directory = "service/".repeat(30) + "src/test/resources/kind007";
+    let paths = Vec::from_iter((0..3000).map(|index| format!("{directory}/{index:05}.bin")));
+    let mut files = Vec::from_iter(paths.iter().map(|path| (&**path, &b"a\n"[..])));
+    files.push((".gitattributes", attributes.as_bytes()));
+    compare_with_git(&GitDirectory::init_repository(SHA1), &files);
+}
+
+#[test]
+fn takes_no_member_of_a_bracket_for_a_literal() {
+    let git = GitDirectory::init_repository(SHA1);
+    let paths = ["xay", "x]y", "x-y", "x[y", "x*y", "x1y", "xa]y", "x:]y", "x1]y", "xayb"];
+    let brackets =
+        r"[ab] []a] [!]a] [^]a] [a-] [\]a] [a\]] [[:digit:]a] [[:]] [a]] [[] [a \[ \* \a] [0-9]y[ab";
+    for bracket in brackets.split(' ') {
+        let attributes = format!("*{bracket}y* eol=crlf\n*{bracket}] eol=crlf\n");
+        let mut files = Vec::from(paths.map(|path| (path, &b"a\n"[..])));
+        files.push((".gitattributes", attributes.as_bytes()));
+        compare_with_git(&git, &files);
+    }
+}
+
 #[test]
 fn keeps_no_attribute_that_cannot_affect_an_archive() {
     let attributes: String = (0..100_000).map(|index| format!("* n{index:05x}\n")).collect();

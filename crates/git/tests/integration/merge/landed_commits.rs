@@ -5,12 +5,12 @@ use refquorum_git::{FileChange, ObjectKind, build_commit};
 
 use super::*;
 
-fn commit_file(repository: &Repository, parent: ObjectId, path: &str, text: &str) -> ObjectId {
+pub(super) fn commit_file(repository: &Repository, parent: ObjectId, path: &str, text: &str) -> ObjectId {
     repository.commit_files(Some(parent), &[(path, text)]).0
 }
 
 /// Commits with a distinct `message`. A text of `None` deletes its path.
-fn commit_edits(
+pub(super) fn commit_edits(
     repository: &Repository,
     parent: ObjectId,
     message: &str,
@@ -43,7 +43,7 @@ fn create_branch() -> (Repository, ObjectId, ObjectId) {
     (repository, base, tip)
 }
 
-fn assert_conflict(result: Result<ObjectId, MergeError>) {
+pub(super) fn assert_conflict(result: Result<ObjectId, MergeError>) {
     assert!(matches!(&result, Err(MergeError::Conflict(paths)) if *paths == [b"file"]), "result={result:?}");
 }
 
@@ -430,11 +430,16 @@ fn takes_a_rename_for_an_earlier_edit_only_if_it_has_changed_the_file() {
     assert!(matches!(result, Err(MergeError::Conflict(_))), "result={result:?}");
 }
 
-fn build_numbered_text() -> String {
+pub(super) fn build_numbered_text() -> String {
     String::from_iter((0..20).map(|index| format!("line {index}\n")))
 }
 
-fn commit_rename(repository: &Repository, parent: ObjectId, old_path: &str, new_path: &str) -> ObjectId {
+pub(super) fn commit_rename(
+    repository: &Repository,
+    parent: ObjectId,
+    old_path: &str,
+    new_path: &str,
+) -> ObjectId {
     let text = read_file(repository, parent, old_path).unwrap();
     commit_edits(repository, parent, "Rename", &[(old_path, None), (new_path, Some(&text))])
 }
@@ -572,7 +577,12 @@ fn applies_a_cherry_pick_of_an_edit_that_a_squash_has_never_brought_to_the_branc
 }
 
 /// Commits `texts` to `path`, one after the other.
-fn commit_texts(repository: &Repository, parent: ObjectId, path: &str, texts: &[&str]) -> ObjectId {
+pub(super) fn commit_texts(
+    repository: &Repository,
+    parent: ObjectId,
+    path: &str,
+    texts: &[&str],
+) -> ObjectId {
     texts.iter().fold(parent, |parent, text| commit_file(repository, parent, path, text))
 }
 

@@ -1,6 +1,7 @@
 //! Compares landings with stock Git.
 
 mod cases;
+mod cherry_picks;
 mod continued_branches;
 mod generator;
 mod landed_commits;

@@ -1,0 +1,296 @@
+//! Sources with an edit that the branch has made too, without a record.
+
+use LandingMethod::{Merge, Rebase, Squash};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::landed_commits::{
+    assert_conflict, build_numbered_text, commit_edits, commit_file, commit_rename, commit_texts,
+};
+use super::*;
+
+/// A commit of one side. `Edit` adds the lines `debug` and `last`, and `Refine` replaces the former.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Edit,
+    Revert,
+    Refine,
+    Rename,
+}
+
+/// Returns the last commit, and the path of the file in it.
+fn commit_steps(repository: &Repository, parent: ObjectId, steps: &[Step]) -> (ObjectId, &'static str) {
+    steps.iter().fold((parent, "file"), |(parent, path), step| {
+        let text = read_file(repository, parent, path).unwrap();
+        let text = match step {
+            Step::Edit => format!("debug\n{text}last\n"),
+            Step::Revert => text.replace("debug\n", "").replace("last\n", ""),
+            Step::Refine => text.replace("debug", "trace"),
+            Step::Rename => return (commit_rename(repository, parent, path, "renamed"), "renamed"),
+        };
+        (commit_edits(repository, parent, &format!("{step:?} after {parent}"), &[(path, Some(&text))]), path)
+    })
+}
+
+/// Lists the sequences of an edit, optionally its revert or refinement, and optionally a rename at any index.
+fn list_sequences() -> Vec<Vec<Step>> {
+    let mut sequences = Vec::new();
+    for steps in [&[Step::Edit][..], &[Step::Edit, Step::Revert], &[Step::Edit, Step::Refine]] {
+        sequences.push(steps.to_vec());
+        sequences.extend(
+            (0..=steps.len()).map(|index| [&steps[..index], &[Step::Rename], &steps[index..]].concat()),
+        );
+    }
+    sequences
+}
+
+/// B1033 and B1155
+#[test]
+fn keeps_the_revert_of_a_cherry_pick_across_refinements_and_renames() {
+    let repository = Repository::new(SHA1);
+    let base = repository.commit_files(None, &[("file", &build_numbered_text())]).0;
+    let (first, old_tip) =
+        (commit_file(&repository, base, "first", "text"), commit_file(&repository, base, "other", "text"));
+    let landed_tip = land_change(&repository, old_tip, first, Rebase).unwrap();
+    let (sequences, mut failures) = (list_sequences(), Vec::new());
+    for (branch_steps, parent) in sequences.iter().flat_map(|steps| [(steps, old_tip), (steps, landed_tip)]) {
+        let (tip, branch_path) = commit_steps(&repository, parent, branch_steps);
+        for source_steps in &sequences {
+            let (source, source_path) = commit_steps(&repository, first, source_steps);
+            let count_step =
+                |step| [branch_steps, source_steps].iter().filter(|steps| steps.contains(&step)).count();
+            let path = branch_path.max(source_path);
+            for method in [Rebase, Squash, Merge] {
+                let result = land_change(&repository, tip, source, method);
+                let is_expected = match &result {
+                    Ok(oid) => {
+                        let has_edit = read_file(&repository, *oid, path).unwrap().contains("last");
+                        has_edit == (count_step(Step::Revert) == 0)
+                    }
+                    // Git merges equal contents at one path.
+                    Err(MergeError::Conflict(_)) => {
+                        branch_steps != source_steps || method == Rebase || count_step(Step::Revert) > 0
+                    }
+                    Err(_) => false,
+                };
+                if !is_expected {
+                    let has_record = parent == landed_tip;
+                    failures.push(format!("{branch_steps:?}, {source_steps:?}, {method:?}, has_record={has_record}, result={result:?}"));
+                }
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// B1033
+#[test]
+fn rejects_a_squash_that_would_restore_a_reverted_file_with_changed_lines() {
+    let repository = Repository::new(SHA1);
+    let base = repository.commit_files(None, &[("other", "text")]).0;
+    let cherry_pick = commit_edits(&repository, base, "Backport", &[("file", Some("a\nb\n"))]);
+    let tip = commit_edits(&repository, cherry_pick, "Revert", &[("file", None)]);
+    let source = commit_texts(&repository, base, "file", &["a\nb\n", "A\nb\n"]);
+    for method in [Squash, Merge] {
+        assert_conflict(land_change(&repository, tip, source, method));
+    }
+}
+
+/// B1033
+#[test]
+fn keeps_the_revert_of_a_backport_that_squashes_two_commits() {
+    let (repository, text) = (Repository::new(SHA1), build_numbered_text());
+    let [first_text, second_text, third_text] =
+        [("1", "1"), ("2", "2"), ("3", "2")].map(|(prefix, suffix)| format!("{prefix}\n{text}{suffix}\n"));
+    let base = repository.commit_files(None, &[("file", &text)]).0;
+    let backport = commit_file(&repository, base, "file", &second_text);
+    let source = commit_texts(&repository, base, "file", &[&first_text, &second_text]);
+    let oid = land_change(&repository, backport, commit_file(&repository, source, "next", "text"), Squash);
+    assert_eq!(read_file(&repository, oid.unwrap(), "file").unwrap(), second_text);
+    let [tip, source] = [(backport, &text), (source, &third_text)]
+        .map(|(parent, text)| commit_file(&repository, parent, "file", text));
+    assert_conflict(land_change(&repository, tip, source, Squash));
+}
+
+/// B1153
+#[test]
+fn squashes_a_source_with_an_undone_conflicting_edit_after_a_backport_or_a_rename() {
+    let (repository, text) = (Repository::new(SHA1), build_numbered_text());
+    let base = repository.commit_files(None, &[("file", &text), ("config", "a\nb\nc\n")]).0;
+    let first = commit_file(&repository, base, "first", "text");
+    let old_tip = commit_file(&repository, base, "config", "warn\nb\nc\n");
+    let source = commit_texts(&repository, first, "config", &["debug\nb\nc\n", "a\nb\nc\n"]);
+    let (source, _) = commit_steps(&repository, source, &[Step::Edit]);
+    for parent in [old_tip, land_change(&repository, old_tip, first, Squash).unwrap()] {
+        for (step, method) in [(Step::Edit, Squash), (Step::Edit, Merge), (Step::Rename, Squash)] {
+            let (tip, path) = commit_steps(&repository, parent, &[step]);
+            let oid = land_change(&repository, tip, source, method).unwrap();
+            assert_eq!(read_file(&repository, oid, path).unwrap(), format!("debug\n{text}last\n"));
+            assert_eq!(read_file(&repository, oid, "config").unwrap(), "warn\nb\nc\n");
+        }
+    }
+}
+
+/// Lands `source_blocks` on a branch that has gone from the first of `branch_blocks` to the second and back.
+fn land_blocks(branch_blocks: [&[u32]; 2], source_blocks: [&[u32]; 2]) -> Vec<Result<ObjectId, MergeError>> {
+    let format_test = |number: &u32| format!("#[test]\nfn t{number}() {{\n    init();\n    run();\n}}\n\n");
+    let format_line = |number: &u32| format!("line {number}\n");
+    let mut results = Vec::new();
+    for format_block in [format_test, format_line] {
+        let [[old, new], [first, second]] = [branch_blocks, source_blocks]
+            .map(|texts| texts.map(|numbers| String::from_iter(numbers.iter().map(format_block))));
+        let repository = Repository::new(SHA1);
+        let base = repository.commit_files(None, &[("file", &old)]).0;
+        let tip = commit_texts(&repository, base, "file", &[&new, &old]);
+        let source = commit_texts(&repository, base, "file", &[&first, &second]);
+        results.extend([Rebase, Squash, Merge].map(|method| land_change(&repository, tip, source, method)));
+    }
+    results
+}
+
+/// B1035
+#[test]
+fn rejects_an_undone_edit_whose_adjacent_block_the_source_has_changed() {
+    let (old, new): (&[u32], &[u32]) = (&[1, 2, 3, 4], &[1, 2, 3, 9, 4]);
+    for source_blocks in
+        [[&[1, 2, 3][..], &[1, 2, 3, 9]], [&[1, 2, 4], &[1, 2, 9, 4]], [&[1, 2, 5, 4], &[1, 2, 5, 9, 4]]]
+    {
+        land_blocks([old, new], source_blocks).into_iter().for_each(assert_conflict);
+    }
+    land_blocks([new, old], [&[1, 2, 3, 9], &[1, 2, 3]]).into_iter().for_each(assert_conflict);
+}
+
+#[test]
+fn lands_another_edit_at_the_position_of_an_undone_one() {
+    let results = [
+        land_blocks([&[1, 2, 3, 4], &[1, 2, 3, 9, 4]], [&[1, 2, 3], &[1, 2, 3, 8]]),
+        land_blocks([&[1, 2, 3, 4, 5], &[1, 2, 9, 4, 5]], [&[2, 3, 4, 5], &[2, 4, 5]]),
+    ];
+    assert!(results.iter().flatten().all(Result::is_ok), "results={results:?}");
+}
+
+/// B1150
+#[test]
+#[should_panic(expected = "result=Ok")]
+fn rejects_an_undone_edit_after_a_rename_that_changes_most_lines() {
+    let (repository, text) = (Repository::new(SHA1), build_numbered_text());
+    let base = repository.commit_files(None, &[("file", &text)]).0;
+    let tip = commit_texts(&repository, base, "file", &[&format!("debug\n{text}"), &text]);
+    let new_text = text.replace("line 1", "another, longer line 1");
+    let rename = commit_edits(&repository, base, "Move", &[("file", None), ("renamed", Some(&new_text))]);
+    let source = commit_file(&repository, rename, "renamed", &format!("debug\n{new_text}"));
+    let result = land_change(&repository, tip, source, Rebase);
+    assert!(matches!(result, Err(MergeError::Conflict(_))), "result={result:?}");
+}
+
+/// B1151
+#[test]
+#[should_panic(expected = "result=Ok")]
+fn rejects_an_edit_of_which_the_branch_has_made_and_undone_one_hunk() {
+    let (repository, text) = (Repository::new(SHA1), build_numbered_text());
+    let base = repository.commit_files(None, &[("file", &text)]).0;
+    let tip = commit_texts(&repository, base, "file", &[&format!("debug\n{text}"), &text]);
+    let (source, _) = commit_steps(&repository, base, &[Step::Edit]);
+    assert_conflict(land_change(&repository, tip, source, Rebase));
+}
+
+/// B1033 and B1035
+#[test]
+fn rejects_a_squash_that_refines_an_undone_edit_beside_a_deleted_line() {
+    let (repository, text) = (Repository::new(SHA1), build_numbered_text());
+    let base = repository.commit_files(None, &[("file", &text)]).0;
+    let (tip, _) = commit_steps(&repository, base, &[Step::Edit, Step::Revert]);
+    let deletion = commit_file(&repository, base, "file", &text.replace("line 0\n", ""));
+    let (source, _) = commit_steps(&repository, deletion, &[Step::Edit, Step::Refine]);
+    for method in [Rebase, Squash, Merge] {
+        assert_conflict(land_change(&repository, tip, source, method));
+    }
+}
+
+/// Renames the file, refines the cherry-picked edit, or changes or deletes a block in the half of `side`. The commit may be empty.
+fn commit_random_edit(
+    repository: &Repository,
+    random: &mut StdRng,
+    parent: ObjectId,
+    side: usize,
+) -> ObjectId {
+    let path = find_file_path(repository, parent);
+    let text = read_file(repository, parent, path).unwrap();
+    let separator = if text.contains("}\n\n") { "}\n\n" } else { "" };
+    let block = format!("value {}\n{separator}", 15 * side + random.random_range(0..14));
+    let text = match random.random_range(0..8) {
+        0 if path == "file" => return commit_rename(repository, parent, path, "renamed"),
+        1 | 2 => text.replacen("debug", "trace", 1),
+        3..6 => text.replace(&format!("changed {block}"), &block).replace(&block, ""),
+        _ => text.replace(&format!("changed {block}"), &block).replace(&block, &format!("changed {block}")),
+    };
+    commit_file(repository, parent, path, &text)
+}
+
+fn find_file_path(repository: &Repository, commit: ObjectId) -> &'static str {
+    if read_file(repository, commit, "file").is_some() { "file" } else { "renamed" }
+}
+
+/// B1152. Both sides insert two lines among other edits, and one side removes them. The model never restores the second.
+#[test]
+fn keeps_the_revert_of_a_cherry_pick_among_random_edits() {
+    let mut failures = Vec::new();
+    for seed in select_seeds(100) {
+        let (repository, random) = (Repository::new(SHA1), &mut StdRng::seed_from_u64(seed));
+        let separator = ["", "}\n\n"][random.random_range(0..2)];
+        let text = String::from_iter((0..30).map(|index| format!("value {index}\n{separator}")));
+        let base = repository.commit_files(None, &[("file", &format!("{text}{}", build_numbered_text()))]).0;
+        let indexes = [random.random_range(0..15), random.random_range(15..30)];
+        let reverting_side = random.random_range(0..2);
+        let [tip, source] = [0, 1].map(|side| {
+            let mut head = commit_file(&repository, base, &format!("side{side}"), &side.to_string());
+            for phase in 0..3 {
+                for _ in 0..random.random_range(0..3) {
+                    head = commit_random_edit(&repository, random, head, side);
+                }
+                let path = find_file_path(&repository, head);
+                let text = read_file(&repository, head, path).unwrap();
+                let mut lines = Vec::from_iter(text.split_inclusive('\n'));
+                if phase == 0 {
+                    for (index, new_line) in indexes.into_iter().zip(["debug\n", "last\n"]) {
+                        let follows_index = |line: &&str| {
+                            let value =
+                                line.trim_end().split_once("value ").map(|(_, value)| value.parse().unwrap());
+                            line.starts_with("line") || value >= Some(index)
+                        };
+                        lines.insert(lines.iter().position(follows_index).unwrap(), new_line);
+                    }
+                } else if phase == 1 && side == reverting_side {
+                    lines.retain(|line| !["debug\n", "trace\n", "last\n"].contains(line));
+                } else {
+                    continue;
+                }
+                head = commit_file(&repository, head, path, &lines.concat());
+            }
+            head
+        });
+        for method in [Rebase, Squash, Merge] {
+            match land_change(&repository, tip, source, method) {
+                Ok(oid)
+                    if !read_file(&repository, oid, find_file_path(&repository, oid))
+                        .unwrap()
+                        .contains("last") => {}
+                Err(MergeError::Conflict(_)) => {}
+                result => failures.push(format!("seed={seed}, method={method:?}, result={result:?}")),
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// B1154
+#[test]
+fn takes_no_empty_commit_for_the_copy_of_a_revert() {
+    let (repository, text) = (Repository::new(SHA1), build_numbered_text());
+    let base = repository.commit_files(None, &[("file", &text)]).0;
+    let empty_commit = commit_file(&repository, base, "file", &text);
+    let [edited_text, refined_text] = ["debug", "trace"].map(|line| format!("{line}\n{text}last\n"));
+    let tip = commit_texts(&repository, empty_commit, "file", &[&edited_text, &refined_text]);
+    let source = commit_texts(&repository, base, "file", &[&edited_text, &text]);
+    assert_conflict(land_change(&repository, tip, source, Rebase));
+}
