@@ -18,6 +18,7 @@ Only the chosen ones were built.
 | Commits without a record | A three-way merge onto the parent of a similar commit of the branch, which must give its tree | Git's patch id depends on the context lines, and misses a squash. |
 | A match without a record, whose lines have changed since | Skipped only if the author line and the message are equal too, and the branch has no revert | Git skips each match, which omits the new change of another agent. |
 | A match without a record, whose edit is undone | A conflict | Git skips it, which omits a new change that equals a reverted one. |
+| A merge whose sides have both made an edit | It must give the same tree from a base that has this edit ([B1033](bugs/b1033-squash-loses-revert-of-changed-cherry-pick.md)). | A trial rebase has conflicts in intermediate states (B1153). |
 | Search for similar commits | An index of changed paths in the cache of ancestors, then hashes of lines, then a search for the new pairs of lines. An equal author line and message also selects a candidate. | A comparison with each commit since the base, for each change |
 
 A token that may land can forge a record for the commit of another agent. It could also land that commit and revert it.

@@ -1,8 +1,10 @@
-# B1033: a squash loses the revert of a cherry-pick whose lines or path have changed too
+# B1033: a squash lost the revert of a cherry-pick whose lines or path had changed too
 
-- **Status:** open. Release 0.7.0 has it too.
+- **Status:** fixed. Release 0.7.0 has it.
 - **Finder:** an independent tester (a model).
-- **Symptom:** The branch has a cherry-pick of a commit of the source. One side reverts that edit, and the other changes a line of it or renames its file. A squash or a merge lands, and the result has the reverted lines. A rebase is a conflict, or applies the revert.
-- **Cause:** The checks of single files compare only whole edits at one path. The trial rebase of [B1030](b1030-continued-squash-loses-revert-of-cherry-pick.md) runs only if a commit of the source has a record and its new commits are linear.
-- **Idea, not attempted:** Run the trial rebase whenever a similar commit exists and only one side still has its edit. Without that condition, each merge after a backport would have the conflicts of a rebase (B913).
-- **Script:** `tests/known_bugs/landing_0_8/squash_loses_revert_of_changed_cherry_pick.py`.
+- **Symptom:** The branch had a cherry-pick of a commit of the source. One side reverted that edit, and the other changed a line of it or renamed its file. A squash or a merge landed, and the result had the reverted lines.
+- **Cause:** Git's merge base lacks an edit that both sides have made, so its revert equals no change. The checks of single files compare only whole edits at one path.
+- **Fix:** The search for repeated edits returns those that the branch has made too, under any name. They are applied to the base, and a merge from that base must give the same tree. If one of them does not apply to the base, both sides must still have it. The check only turns results into conflicts.
+- **Rejected:** A trial rebase, because each merge after a backport would have its conflicts (B913).
+- **Cost:** If the sides share an edit: one more merge of trees, and at most two merges of files for each shared edit, or four if it does not apply. A source that has replaced all lines of an edit that the branch has made and reverted is a conflict, as for a rebase.
+- **Tests:** In `merge::cherry_picks`: `keeps_the_revert_of_a_cherry_pick_across_refinements_and_renames`, `keeps_the_revert_of_a_backport_that_squashes_two_commits`, `rejects_a_squash_that_would_restore_a_reverted_file_with_changed_lines` and `rejects_a_squash_that_refines_an_undone_edit_beside_a_deleted_line`.

@@ -1,7 +1,10 @@
-# B1035: a landing restores a reverted edit if the source has deleted an adjacent block
+# B1035: a landing restored a reverted edit if the source had changed an adjacent block
 
-- **Status:** open. Release 0.7.0 has it too, and the result equals that of `git rebase`.
+- **Status:** fixed. Release 0.7.0 has it, and the result equalled that of `git rebase`.
 - **Finder:** an independent tester (a model).
-- **Symptom:** The branch adds a test and reverts it. The source deletes the adjacent test, and its next commit adds the same test. The rebase lands instead of getting a conflict.
-- **Suspected cause:** The edit is compared with the branch's commit by a merge from the edit's own old version. The deletion makes that merge a conflict, which counts as an absent edit.
-- **Script:** `tests/known_bugs/landing_0_8/landing_restores_reverted_edit_beside_deletion.py`.
+- **Symptom:** The branch added a test and reverted it. The source deleted the adjacent test, and its next commit added the same test. The rebase landed instead of getting a conflict.
+- **Cause:** The edit was compared with the branch's commit by a merge from the edit's own old version. The deletion made that merge a conflict, which counted as an absent edit.
+- **Fix:** If that merge is a conflict, the commit has made the edit if it adds and removes the lines that only one version of the edit has, of which up to 16 per version are compared. For an edit without a new line, the change of the size must be equal too, because any larger replacement removes the same lines.
+- **Limit:** An edit that only changes the counts of lines has no such line. It counts as new beside a changed line, like an edit at another position. [B1151](b1151-partly-made-edit-is-restored.md) has that rule.
+- **Cost:** One more read and usually one more search of the file for each candidate that lacks the edit. Candidates are rare unless their commits exceed the index of lines.
+- **Tests:** `merge::cherry_picks::rejects_an_undone_edit_whose_adjacent_block_the_source_has_changed`, and against false conflicts `lands_another_edit_at_the_position_of_an_undone_one`.
