@@ -11,7 +11,7 @@ use refquorum_types::ObjectId;
 use super::ancestors::{CommitSummary, MAX_RECORDED_COMMIT_COUNT, load_summary};
 use super::budget::COST_PER_ITEM;
 use super::conflicts::Conflicts;
-use super::edit_filter::{ContextFilter, EditFilter, UndoFilter};
+use super::edit_filter::{ContextFilter, EditFilter, LineFilter, UndoFilter};
 use super::lines::{is_mergeable, load_text, merge_blobs, merge_lines};
 use super::objects::NewObjects;
 use super::patch_hashes::{ChangedPaths, LineSearch, MAX_INDEXED_ENTRY_COUNT, MAX_SEARCHED_ENTRY_COUNT};
@@ -34,6 +34,8 @@ pub(super) struct SourceHistory {
     pub landed_oids: OidSet,
     /// The commit of the source for which a commit of the branch stands.
     pub originals: OidMap<ObjectId>,
+    /// The trees before and after each commit that a rebase has applied.
+    pub rebased_patches: OidMap<Patch>,
     /// For a commit with one parent, its nearest ancestor that is a merge commit or belongs to the branch.
     fork_points: OidMap<ObjectId>,
     /// A fork point, and the stored commits of the branch that it does not reach.
@@ -226,7 +228,7 @@ impl BatchBuilder<'_> {
         let (mut similar_commits, mut filter, mut compared_oids) =
             (Vec::new(), EditFilter::default(), OidSet::default());
         let (memory_size, mut has_partial_edit) = (self.objects.budget.get_memory_size(), false);
-        let mut context_filter = ContextFilter::default();
+        let (mut context_filter, mut line_filter) = (ContextFilter::default(), LineFilter::default());
         for search in [LineSearch::Unique, LineSearch::Exhaustive] {
             for oid in self.ancestors.list_similar_commits(&self.objects, &paths, search)? {
                 if !compared_oids.insert(oid) || !self.is_candidate(history, commit, oid)? {
@@ -258,8 +260,11 @@ impl BatchBuilder<'_> {
                         has_partial_edit |= has_pairs == Some(true);
                         return Ok(());
                     }
+                    let may_apply = std::mem::replace(&mut is_similar, true);
                     for change in changes {
-                        is_similar = is_similar && adds_edit(objects, change, edit)?;
+                        is_similar = is_similar
+                            && (may_apply && adds_edit(objects, change, edit)?
+                                || line_filter.adds_conflicting_edit(objects, change, edit)?);
                     }
                     has_partial_edit = has_partial_edit
                         || !is_similar
@@ -372,13 +377,14 @@ impl BatchBuilder<'_> {
         conflicts.check_empty()
     }
 
-    /// Returns the first of `commits` that is the result of applying `patch` to its parent.
+    /// Returns the first of `commits` that is the result of applying `patch` to its parent. An empty commit is no
+    /// copy, although each patch that its parent already has would give its tree.
     pub(super) fn find_copy(
         &mut self,
         patch: Patch,
         commits: &[(ObjectId, Patch)],
     ) -> MergeResult<Option<ObjectId>> {
-        for &(oid, [parent_tree, tree]) in commits {
+        for &(oid, [parent_tree, tree]) in commits.iter().filter(|(_, [old, new])| old != new) {
             match self
                 .probe_tree(|builder| merge_trees(&mut builder.objects, [patch[0], parent_tree, patch[1]]))
             {
