@@ -104,3 +104,10 @@ took 1.26 s with the fix and 1.49 s without it, and the 99th percentiles were 0.
 - **Symptom:** It never ended in about 1 of 50 runs beside other tests. Marks in the test located the wait in its first, large push.
 - **Cause,** by the code: A new node is ready once it knows of two other voters, and a push asks only those. If one was the replica whose fetches the test blocks for ever, the push had no third copy.
 - **Fix:** The test, and another with the same set-up, first waits until each node knows of five voters. The assertions are unchanged. The README lists the system's part among the narrow cases.
+
+## `deletion_of_a_few_percent_of_the_refs_lifts_max_refs_size`
+
+- **Symptom:** In one CI run, it did not reach the limit of the refs within 90 s. The end of the coordinator's log had no warning. In a process of its own, it took 3 to 25 s in 89 runs, at load averages of up to 150.
+- **Likely cause,** not reproduced for this test: The tests started Git after `env_clear`, for which Rust's standard library forks instead of calling `posix_spawn`. Each fork copies the page tables of the whole test process, and makes the next write to each page fault. This test builds large requests while others start Git thousands of times.
+- **Evidence:** The 192 tests of `refquorum-git`, which started Git in the same way, had not finished after 400 s and 700 s of system time. Without the forks they took 19 s and 53 s of system time, at a similar load.
+- **Fix:** The tests remove each variable other than `PATH` instead. No test, limit or workload has changed.
