@@ -34,7 +34,26 @@ pub fn find_deadline(id: u128) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
+
+    /// Shows the open bug B1190. A revocation ends every token that has its id. With 40 random bits, the expected number
+    /// of collisions is 16.
+    #[test]
+    #[should_panic(expected = "two tokens have one id: deadline=Some(7)")]
+    fn gives_distinct_ids_to_tokens_with_one_expiry_time() {
+        const TOKEN_COUNT: usize = 6_000_000;
+        for deadline in [None, Some(7)] {
+            let mut generator = StdRng::seed_from_u64(0);
+            let mut ids =
+                Vec::from_iter((0..TOKEN_COUNT).map(|_| build_token_id(generator.random(), 100, deadline)));
+            ids.sort_unstable();
+            ids.dedup();
+            assert!(ids.len() == TOKEN_COUNT, "two tokens have one id: deadline={deadline:?}");
+        }
+    }
 
     #[test]
     fn omits_the_values_that_do_not_fit() {

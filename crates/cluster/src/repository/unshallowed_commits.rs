@@ -219,6 +219,29 @@ mod tests {
         assert!(!answers.contains(&Some(false)), "the pack request passes without the record of its list");
     }
 
+    /// Shows the open bug B1187. Bit 1 is a shallow commit that a collection has removed.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a fetch conflicts with the list of another one: has_earlier_fetch=true")]
+    async fn passes_the_repetition_of_a_fetch_that_a_collection_has_interrupted() {
+        for has_earlier_fetch in [false, true] {
+            let commits = UnshallowedCommits::new(false);
+            let exchange_record = |listed_bits, conflict_bits| {
+                let record = ListRecord { request_hash: 0, listed_bits, conflict_bits };
+                commits.exchange_record(&ExchangeUnshallowed { repository_hash: 0, record })
+            };
+            if has_earlier_fetch {
+                exchange_record(vec![0b11], Vec::new());
+                assert_eq!(exchange_record(Vec::new(), vec![0b10]), Some(true));
+                tokio::time::advance(RECORD_LIFETIME / 2).await;
+            }
+            exchange_record(vec![0b01], Vec::new());
+            assert!(
+                exchange_record(Vec::new(), vec![0b10]) == Some(false),
+                "a fetch conflicts with the list of another one: has_earlier_fetch={has_earlier_fetch}"
+            );
+        }
+    }
+
     #[test]
     fn evicts_only_the_repository_that_fills_the_table() {
         let mut table = RecordTable::default();

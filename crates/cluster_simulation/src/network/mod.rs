@@ -54,6 +54,8 @@ pub struct Network {
     pub blocked_repository: Mutex<Option<refquorum_types::RepositoryId>>,
     /// Requests with such a path to the node wait at their sender.
     pub delayed_requests: Mutex<Vec<(NodeId, &'static str)>>,
+    /// These nodes exchange the messages of release 0.7.0 for a read of their event log.
+    pub legacy_event_sources: Mutex<Vec<NodeId>>,
     pub loss_filter: Mutex<Option<LossFilter>>,
     /// The port of each node that has left port 1. A process reads the addresses at its start.
     pub ports: Mutex<BTreeMap<NodeId, u16>>,

@@ -2,19 +2,36 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::FutureExt;
 use http::{Request, Response};
 use http_body_util::BodyExt;
 use refquorum_transport::body::create_full_body;
 use refquorum_transport::{Body, BoxFuture, RequestError};
 use refquorum_types::NodeId;
-use refquorum_types::encoding::encode_value;
+use refquorum_types::encoding::{decode_prefix, encode_value};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::Endpoint;
 use super::endpoint::TICK_INTERVAL;
 use crate::executor::spawn_task;
+
+/// Starts the table of the added fields of an encoded value.
+const TABLE_MARKER: &[u8] = &[0x80, 0];
+
+/// The number of a container, the index of a field in it, and the value of that field.
+type TableEntry = (u64, u32, Vec<u8>);
+
+/// Removes the added fields of the outermost struct of the encoded `value`, which an earlier release neither reads nor sends.
+fn remove_added_fields(value: Bytes) -> Bytes {
+    let Some(bytes) = value.strip_prefix(TABLE_MARKER) else { return value };
+    let (mut entries, base): (Vec<TableEntry>, _) = decode_prefix(bytes).expect("the table is valid");
+    entries.retain(|(container_number, ..)| *container_number > 0);
+    let table =
+        if entries.is_empty() { Vec::new() } else { [TABLE_MARKER, &encode_value(&entries)].concat() };
+    [&table, base].concat().into()
+}
 
 impl Endpoint {
     /// Runs `respond` in the process of `listener`. The channel closes if the connection fails.
@@ -78,10 +95,14 @@ impl Endpoint {
         };
         tracing::trace!(%node, path = %head.uri, "sending a request");
         let (caller, receiver) = (self.build_route(&listener).sender, listener.clone());
+        let is_legacy =
+            head.uri.path() == "/read-event-log" && self.network.legacy_event_sources.lock().contains(&node);
+        let build_body =
+            move |bytes| create_full_body(if is_legacy { remove_added_fields(bytes) } else { bytes });
         let respond = async move {
-            let request = Request::from_parts(head, create_full_body(body));
+            let request = Request::from_parts(head, build_body(body));
             let (head, body) = receiver.get_handler().handle_request(caller, request).await.into_parts();
-            Some(Response::from_parts(head, create_full_body(body.collect().await.ok()?.to_bytes())))
+            Some(Response::from_parts(head, build_body(body.collect().await.ok()?.to_bytes())))
         };
         let wait_for_silence = async {
             while !self.is_silent(node) {

@@ -370,3 +370,65 @@ fn check_end_after_undecided_update(stops_coordinator: bool) {
         Ok(())
     });
 }
+
+/// Shows the open bug B1180. Only the west and far-1 vote, and far-1 restarts before it has written its event.
+#[test]
+#[should_panic(expected = "is_end precedes the event of an acknowledged update: has_legacy_voters=true")]
+fn cluster_feed_ends_after_the_update_of_a_restarted_coordinator_during_the_upgrade() {
+    super::upgrade::FOUNDING_VERSION.set(refquorum_types::ClusterVersion::V7);
+    for has_legacy_voters in [false, true] {
+        run_sequence(&[], 1, async move |simulation| {
+            if has_legacy_voters {
+                let voters = ["west-1", "west-2", "far-1"].map(NodeId::from_name);
+                simulation.network.legacy_event_sources.lock().extend(voters);
+            }
+            let read_page = |cursor| {
+                run_command(simulation.get_machine("east-1"), async move |cluster| {
+                    cluster.events.read_cluster_events(cursor, Duration::ZERO, None).await
+                })
+            };
+            sleep(REACTION_TIME).await;
+            let first_cursor = read_page(None).await.unwrap().next_cursor;
+            let mut cursor = read_page(Some(first_cursor)).await.unwrap().next_cursor;
+
+            let lose_messages = |informed_node: Option<&'static str>| {
+                simulation.set_loss_filter(move |_, receiver, message| match message {
+                    Message::Accept { .. } => receiver.starts_with("east"),
+                    Message::Accepted { .. } | Message::Commit { .. } | Message::BarrierReply(_) => {
+                        Some(receiver) != informed_node
+                    }
+                    _ => false,
+                });
+            };
+            lose_messages(Some("far-1"));
+            let push = simulation.workload.build_push(REPOSITORY, &REF_NAMES[..1], true);
+            let Request::UpdateRefs(transaction) = &push.request else { unreachable!("a push updates refs") };
+            let oid = transaction.updates[0].new_oid.clone().unwrap();
+            assert_eq!(simulation.send_call(simulation.get_machine("far-1"), push).await, Response::Success);
+            simulation.get_machine("far-1").kill_process();
+            lose_messages(None);
+            simulation.start_nodes(&["far-1"]);
+
+            let (started_at, mut oids) = (Instant::now(), Vec::new());
+            loop {
+                assert!(started_at.elapsed() < STATE_TIMEOUT, "no page has is_end");
+                if started_at.elapsed() > REACTION_TIME {
+                    simulation.clear_loss_filter();
+                }
+                sleep(Duration::from_millis(100)).await;
+                let Ok(page) = read_page(Some(cursor.clone())).await else { continue };
+                oids.extend(page.events.iter().filter_map(|event| Some(event.oid?.to_string())));
+                if page.is_end() {
+                    break;
+                }
+                cursor = page.next_cursor;
+            }
+            assert!(
+                oids.contains(&oid),
+                "is_end precedes the event of an acknowledged update: has_legacy_voters={has_legacy_voters}"
+            );
+            simulation.clear_loss_filter();
+            Ok(())
+        });
+    }
+}

@@ -346,3 +346,34 @@ fn purge_reports_a_stopped_node_after_a_recovery() {
         Ok(())
     });
 }
+
+/// Shows the open bug B1182.
+#[test]
+#[should_panic(expected = "the bundle has a purged repository: is_purge_lost=true")]
+fn bundle_omits_a_repository_whose_purge_the_recovery_has_lost() {
+    for is_purge_lost in [false, true] {
+        run_sequence(&[], 1, async move |simulation| {
+            let (name, source_names) = ("simulation/purged", ["west-2", "far-1"]);
+            sleep(REACTION_TIME).await;
+            simulation.apply_to_machines(&source_names, Machine::create_image);
+            simulation.create_repository("east-1", name).await?;
+            let purged_oid = simulation.push_commit("east-1", name, true).await?;
+            sleep(REACTION_TIME).await;
+            simulation.get_machine("east-1").create_image();
+            assert!(simulation.send_request("west-2", name, Request::PurgeRepository).await?.is_success());
+            sleep(REACTION_TIME).await;
+            simulation.apply_to_machines(&FOUNDER_NAMES, Machine::kill_process);
+            if is_purge_lost {
+                simulation.apply_to_machines(&source_names, Machine::restore_latest_image);
+            }
+            simulation.exclude_east_1(&["east-2", "west-1"]).await;
+            simulation.get_machine("east-1").restore_random_image(Scope::DataDirectory);
+            simulation.settle_cluster().await?;
+            assert!(
+                !simulation.has_bundled_ref(&purged_oid),
+                "the bundle has a purged repository: is_purge_lost={is_purge_lost}"
+            );
+            Ok(())
+        });
+    }
+}

@@ -1,6 +1,7 @@
 //! Scripted sequences of faults and commands that are too long for random schedules. The seed varies only the timing.
 
 mod addresses;
+mod availability;
 mod catalog;
 mod catalog_duplicates;
 mod clocks;

@@ -16,8 +16,8 @@ use refquorum_types::ObjectId;
 
 use crate::fixture::*;
 use crate::system_calls::{
-    DAMAGED_INODE_PATHS, FAILING_OPEN_PATHS, FAILING_UNLINK_DIRECTORIES, SHORT_WRITE_DIRECTORIES,
-    run_with_read_hook,
+    DAMAGED_INODE_PATHS, DESCRIPTOR_LIMIT_DIRECTORIES, FAILING_OPEN_PATHS, FAILING_UNLINK_DIRECTORIES,
+    SHORT_WRITE_DIRECTORIES, run_with_read_hook,
 };
 
 /// Fails the reads of `action` in `subdirectory` whose indexes are in `failing_indexes`. Also returns whether it had any.
@@ -512,4 +512,39 @@ fn continues_the_log_after_a_lack_of_descriptors() {
         fixture.assert_healthy();
         storage.block_until_indexed(position).unwrap();
     }
+}
+
+/// Stores a blob and closes the storage, without and with one `EMFILE` in `subdirectory`.
+fn assert_survives_one_failed_open(subdirectory: &str) {
+    for has_failed_open in [false, true] {
+        let fixture = Fixture::new();
+        let storage = fixture.open_storage();
+        let directory = fixture.get_path(subdirectory).canonicalize().unwrap();
+        DESCRIPTOR_LIMIT_DIRECTORIES.lock().extend(has_failed_open.then(|| directory.clone()));
+        insert_blob(&storage.open_objects(&REPOSITORY), b"content");
+        storage.close_storage();
+        assert!(
+            !DESCRIPTOR_LIMIT_DIRECTORIES.lock().contains(&directory),
+            "no file in {directory:?} was opened"
+        );
+        let errors = fixture.fatal_errors.lock().clone();
+        assert!(
+            errors.is_empty(),
+            "the storage has stopped: has_failed_open={has_failed_open}, errors={errors:?}"
+        );
+    }
+}
+
+/// The expected failure of B1185.
+#[test]
+#[should_panic(expected = "the storage has stopped: has_failed_open=true")]
+fn continues_a_checkpoint_after_a_lack_of_descriptors() {
+    assert_survives_one_failed_open("index/tables");
+}
+
+/// The expected failure of B1185.
+#[test]
+#[should_panic(expected = "the storage has stopped: has_failed_open=true")]
+fn continues_the_indexing_after_a_lack_of_descriptors() {
+    assert_survives_one_failed_open("data");
 }

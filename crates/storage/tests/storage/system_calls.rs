@@ -24,6 +24,9 @@ pub static DAMAGED_INODE_PATHS: Mutex<Vec<(PathBuf, Errno)>> = Mutex::new(Vec::n
 /// The next `open64` of each of these paths fails with `EIO`.
 pub static FAILING_OPEN_PATHS: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
 
+/// The next `open64` below each of these directories fails with `EMFILE`.
+pub static DESCRIPTOR_LIMIT_DIRECTORIES: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
+
 /// `unlink` fails with `EIO` in these directories.
 pub static FAILING_UNLINK_DIRECTORIES: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
 
@@ -54,6 +57,14 @@ fn inject_open_error(path: &CStr) -> bool {
     let path = PathBuf::from(&*path.to_string_lossy());
     let fault = FAILING_OPEN_PATHS.lock().extract_if(.., |other| *other == path).next();
     fault.inspect(|_| Errno::EIO.set()).is_some()
+}
+
+/// Removes an ancestor of `path` from `DESCRIPTOR_LIMIT_DIRECTORIES`. Returns whether there was one, and then sets `errno`.
+fn inject_descriptor_error(path: &CStr) -> bool {
+    let path = PathBuf::from(&*path.to_string_lossy());
+    let fault =
+        DESCRIPTOR_LIMIT_DIRECTORIES.lock().extract_if(.., |ancestor| path.starts_with(ancestor)).next();
+    fault.inspect(|_| Errno::EMFILE.set()).is_some()
 }
 
 /// The reads of the hook itself are not intercepted.
@@ -119,7 +130,8 @@ unsafe extern "C" fn statx(
 unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: c_uint) -> c_int {
     // SAFETY: the arguments are those of the caller, whose `path` is a C string.
     unsafe {
-        if inject_lookup_error(CStr::from_ptr(path)) || inject_open_error(CStr::from_ptr(path)) {
+        let name = CStr::from_ptr(path);
+        if inject_lookup_error(name) || inject_open_error(name) || inject_descriptor_error(name) {
             return -1;
         }
         libc::syscall(libc::SYS_openat, libc::AT_FDCWD, path, flags, mode) as c_int

@@ -126,4 +126,46 @@ mod tests {
             assert_eq!(repositories.find_repository(&name).await.unwrap(), kept_entry.repository);
         }
     }
+
+    /// Shows the open bug B1184. Only a node with a seat in the group of the name records its divergence.
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    #[should_panic(expected = "a node serves the discarded side of a name: has_recorded_divergence=false")]
+    async fn serves_no_cached_entry_that_a_resolution_has_discarded() {
+        let nodes = TestNode::start_cluster().await;
+        for has_recorded_divergence in [true, false] {
+            let (replicas, cluster) = (TestNode::create_repository(&nodes).await, &nodes[0].cluster);
+            let (repositories, credential) = (&cluster.repositories, Credential::for_node());
+            let (creation_entry, name) = (
+                &replicas[0].entry,
+                RepositoryName::parse_str(&format!("owner/new-{has_recorded_divergence}")).unwrap(),
+            );
+            let read_id = async || {
+                let repository = repositories.open_repository(&name, 0).await.unwrap();
+                repository.read_all_refs().await.unwrap();
+                repository.get_id().clone()
+            };
+            repositories.rename_repository(credential, &creation_entry.name, &name).await.unwrap();
+            // This read caches the entry, and brings the rename to the local replica.
+            assert_eq!(read_id().await, creation_entry.repository);
+            if has_recorded_divergence {
+                cluster
+                    .context
+                    .diverged_names
+                    .record_divergence(&repositories.get_catalog_id(&name).unwrap());
+            }
+
+            // The resolution has kept the creation of another repository, and the repair of the names has not run yet.
+            let discarded = repositories.resolve_valid_name(&name).await.unwrap();
+            let mut kept_entry = (**creation_entry).clone();
+            let RepositoryKey::Git { serial, .. } = &mut kept_entry.repository.key else { unreachable!() };
+            (serial[0], kept_entry.name) = (!serial[0], name.clone());
+            let swap =
+                repositories.swap_entry(credential, &name, Some(discarded.entry_bytes), Some(&kept_entry));
+            assert!(swap.await.unwrap());
+            assert!(
+                read_id().await == kept_entry.repository,
+                "a node serves the discarded side of a name: has_recorded_divergence={has_recorded_divergence}"
+            );
+        }
+    }
 }

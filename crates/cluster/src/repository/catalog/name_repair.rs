@@ -348,3 +348,40 @@ fn find_insertion_index(
         .take_while(|(_, other)| is_retained(other) && (!is_retained(record) || is_later(other)))
         .count()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::PurgeScope;
+    use crate::test_node::{TestNode, push_blob_to_ref};
+
+    /// Shows the open bug B1183.
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    #[should_panic(
+        expected = "a purge keeps a repository that was deleted under its name: has_substitute_name=true"
+    )]
+    async fn purge_reaches_a_deleted_repository_with_a_substitute_name() {
+        let nodes = TestNode::start_cluster().await;
+        for has_substitute_name in [false, true] {
+            let deleted = TestNode::create_repository(&nodes).await.remove(0);
+            let (repositories, credential) = (&deleted.repositories, Credential::for_node());
+            let oid = push_blob_to_ref(&deleted, RefName::from_trusted("refs/tags/a"), 100).await.unwrap();
+            repositories.delete_repository(credential, deleted.get_name()).await.unwrap();
+            if has_substitute_name {
+                // Releases before 0.5.0 repaired an unreachable deleted repository by this write.
+                let root = repositories.read_root(deleted.get_id()).await.unwrap();
+                let mut record = root.value.get_record().unwrap().clone();
+                (record.entry.name, record.entry.rename_nonce) =
+                    (build_substitute_name(&record.entry), Some(1));
+                assert!(repositories.assign_name(credential, None, &root, record).await.unwrap());
+            }
+            TestNode::create_repository(&nodes).await;
+            repositories.purge_repositories(credential, deleted.get_name(), PurgeScope::All).await.unwrap();
+            let objects = nodes[0].cluster.context.storage.open_objects(deleted.get_id());
+            assert!(
+                !objects.pin_objects(&[oid]).unwrap().is_complete(),
+                "a purge keeps a repository that was deleted under its name: has_substitute_name={has_substitute_name}"
+            );
+        }
+    }
+}

@@ -8,6 +8,7 @@ use refquorum_types::ObjectFormat;
 use super::*;
 use crate::collector::bundle_files::build_bundle_directory;
 use crate::object_transfer::fork_objects::MAX_CONCURRENT_FORK_COUNT;
+use crate::object_transfer::pushed_pack::PushedPackId;
 use crate::replica_host::register::SwapRegister;
 use crate::rpc::Rpc;
 use crate::test_node::{TestNode, wait_until};
@@ -223,4 +224,70 @@ async fn erasure_names_a_fork_that_has_lost_its_sources() {
     let relatives =
         repositories.purge_repositories(credential, source.get_name(), PurgeScope::All).await.unwrap();
     assert_eq!(relatives.others.live, [get_fork_name()].into());
+}
+
+/// Shows the open bug B1181.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the purge of a fork omits its source: has_lost_sources=true")]
+async fn erasure_in_a_fork_that_has_lost_its_sources_names_them() {
+    let nodes = TestNode::start_cluster().await;
+    let replicas = TestNode::create_repository(&nodes).await;
+    let (source, repositories, credential) =
+        (&replicas[0], &replicas[0].repositories, Credential::for_node());
+    let commit = push_root_commit(source, b"secret").await;
+    for has_lost_sources in [false, true] {
+        create_fork(source, commit).await.unwrap();
+        if has_lost_sources {
+            let deletion = SwapRegister {
+                repository: wait_for_entry(repositories).await,
+                name: FORK_SOURCES_NAME.clone(),
+                expected: Some(repositories.list_fork_sources(source).await.unwrap().into()),
+                new: None,
+                removes_descendants: false,
+            };
+            assert!(repositories.replicas.swap_register(credential, deletion).await.unwrap());
+        }
+        let relatives =
+            repositories.purge_repositories(credential, &get_fork_name(), PurgeScope::All).await.unwrap();
+        assert!(
+            relatives.others.live.contains(source.get_name()),
+            "the purge of a fork omits its source: has_lost_sources={has_lost_sources}"
+        );
+    }
+}
+
+/// Shows the open bug B1188. The last node has missed the creation of both forks.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a fork has its own copy of a shared segment: is_push=true")]
+async fn push_to_a_missed_fork_links_the_packs_of_its_source() {
+    let nodes = TestNode::start_cluster().await;
+    let replicas = TestNode::create_repository(&nodes).await;
+    let content: Vec<u8> = (0..1 << 20).map(|_| rand::random()).collect();
+    let (source, commit) = (&replicas[0], push_root_commit(&replicas[0], &content).await);
+    let shared_history = Some((source.get_default_branch().clone(), commit));
+    let content = ForkContent { commit, branch: source.get_default_branch().clone(), shared_history };
+    let (coordinator, late_node) = (nodes[0].cluster.context.node_id, &replicas[4].repositories.replicas);
+    for (index, is_push) in (0..).zip([false, true]) {
+        let key = RepositoryKey::Git { object_format: ObjectFormat::Sha1, serial: [index; 12] };
+        let fork = RepositoryId { group: source.get_id().group, key };
+        let staging =
+            StageFork { source: source.get_id().clone(), fork: fork.clone(), content: content.clone() };
+        staging.execute(&source.repositories, coordinator).await.unwrap();
+        // These are the steps of `PullObjects`.
+        let handle = late_node.open_acceptor_replica(&fork).await.unwrap();
+        if is_push {
+            let (target, id) = (&handle.transfer, PushedPackId(0));
+            late_node
+                .transfer
+                .pull_pushed_pack(target, coordinator, id, vec![commit], Vec::new())
+                .await
+                .unwrap();
+        }
+        let pin = late_node.fetch_objects(&handle, coordinator, vec![commit], Vec::new(), true).await;
+        assert!(pin.unwrap().is_complete());
+        assert!(
+            !handle.objects.offer_packs().unwrap().is_empty(),
+            "a fork has its own copy of a shared segment: is_push={is_push}"
+        );
+    }
 }
