@@ -6,14 +6,14 @@ on one shared and loaded machine. A result without a run is from the code and th
 | Case | Result |
 | --- | --- |
 | A history entry has a wrong date after a start, after a suspension of all nodes, or with two wrong clocks | **No broken promise.** The fault model lets clocks affect that date, and no retention depends on it. The listing that a date could hide is fixed by [B443](b443-failed-vote-replaces-entry.md), and the date of a recovered transaction by [B444](b444-recovered-vote-gets-new-time.md). |
-| A node without a seat in the group of a diverged name serves it from its cache | **Not reproduced.** Three such nodes were polled from their first start on data of 0.1.0. All 645 answers were 503, so none cached the entry, and all ten nodes agreed after the resolution. One run, with all nodes started together. |
+| A node without a seat in the group of a diverged name serves it from its cache | **Open:** [B1184](b1184-cached-entry-of-diverged-name.md), which a unit test shows. Three such nodes were polled from their first start on data of 0.1.0. All 645 answers were 503, so none cached the entry, and all ten nodes agreed after the resolution. One run, with all nodes started together. |
 | Three members are rolled back, and no mark shows one of the rollbacks | **Outside the fault model**, which allows two. The remaining disks and messages equal those of a cluster without the lost updates. |
 | A removed node keeps its access as a peer, and joins again | **Fixed** by [B720](b720-removed-node-keeps-peer-access.md) and [B502](b502-removed-node-rejoins.md), from cluster version 8 on. |
 | An erasure leaves ref names and oids in the index and in receipts, and all data on a removed node | **No broken promise.** The guarantee covers the objects on the cluster's nodes. |
 | A restored disk undoes an erasure of 0.2.0 | **Open:** [B1000](b1000-restored-disk-undoes-early-erasure.md). |
 | No purge reaches a repository that expired on 0.2.0 | **Open:** [B1001](b1001-purge-misses-early-expiry.md). |
 | A token that a rename back has revived on 0.2.0 stays valid | **Open:** [B1002](b1002-early-rename-back-revives-token.md). |
-| No purge of a name reaches a deleted repository to which the recovery of an early release gave a substitute name | **Not tried**, for lack of a build of such a release. |
+| No purge of a name reaches a deleted repository to which the recovery of an early release gave a substitute name | **Open:** [B1183](b1183-purge-misses-substitute-name.md). |
 | A replica stores a peer's pack after checking only CRCs | **Outside the fault model.** The CRCs reveal damage, so wrong content needs a memory error or a certified node that runs other software. |
 | A purge of tombstones also delays the updates of other directories, and a refusal beside it can take 15 or 30 s | **Open:** a part of [B189](b189-concurrent-tombstone-purges.md), whose script tests only the purged directory. With all nodes on two cores, the slowest of 573 updates of another directory took 13 s beside a purge of 400,000 tombstones, against 0.5 s without one (one run each). None was refused. The time of a refusal was not tried. |
 | Reads wait for a large write's timeout after a second partition | **Open:** [B1011](b1011-second-partition-blocks-reads.md). The variants with a very short partition were not reproduced in five attempts, and that with a purge of tombstones was not tried. |
@@ -31,7 +31,7 @@ on one shared and loaded machine. A result without a run is from the code and th
 | Valid version 0 shallow fetches get 503 for 10 minutes after a move of an excluded ref, or a collection | **Fixed** for the moved ref: [B1014](b1014-moved-excluded-ref-refuses-fetches.md). A full table of boundaries was not tried. [B831](b831-restart-refuses-shallow-exclude.md) is the same refusal after restarts. |
 | `--deepen` fails although the client has none of the refs that it could shorten | **Not tried.** It is the cost of the partial fix of [B42](b042-deepen-truncates-history.md). |
 | A scoped `--follow-tags` fails if a tag has another value in the repository | **Fixed** by [B457](b457-creation-of-existing-ref.md) and [B538](b538-follow-tags-resends-malformed-tag.md). In a run, Git skipped the tag and exited with 0. |
-| In a partial partition, a catalog request gets 503 if the only relay lacks an unrelated group | **Not tried.** `check_catalog_connectivity` still has that rule. `dev partition` cannot produce the case, because each of its relays reaches all nodes. |
+| In a partial partition, a catalog request gets 503 if the only relay lacks an unrelated group | **Open:** [B1189](b1189-relay-lacks-unrelated-group.md). `dev partition` cannot produce the case, because each of its relays reaches all nodes. |
 | Up to 2,048 tombstones count toward `max_refs_size`, and an import can exceed it by them and 2% | **No broken promise.** The limit includes deleted refs until their purge, and an import may use its reserve. In a run, a creation was still rejected after 500 deletions, with the advice to delete some. |
 | A push through a node with a slow disk is refused if a revocation arrives during its upload | **No broken promise.** Availability is promised through unaffected nodes. |
 | A push takes 12 s after the silent loss of pooled connections | **No broken promise.** The answer is correct, and no time limit holds through the node that has the fault. |
@@ -40,7 +40,7 @@ on one shared and loaded machine. A result without a run is from the code and th
 | In version 0, a client without gzip gets keepalives for only 10 s of a long walk | **No broken promise.** The promise is about `http.lowSpeedLimit` of Git, which accepts gzip. |
 | A client that reads less than 128 KiB per `slow_client_timeout` is disconnected | **Open:** [B1015](b1015-steady-slow-reader-is-disconnected.md). |
 | A log with `exclude` and `path` has more merges than Git's, and an archive ignores `working-tree-encoding` and most placeholders | **No broken promise.** The reads equal Git's except for the differences that [their page](../../docs/reads.md) defines, which has all three. |
-| A revocation ends an unrelated token with the same 40 random bits, expiry and deadline | **Not tried.** It remains possible, once in 10^8 revocations at 10,000 tokens a second. A script needs about a million tokens that expire in the same second. It grants no access. |
+| A revocation ends an unrelated token with the same 40 random bits, expiry and deadline | **Open:** [B1190](b1190-token-ids-collide.md). |
 | A revoked token leaves a tombstone | **Open:** [B1005](b1005-revoked-token-stores-ref-name.md). |
 | With nodes down, wrong clocks cause 503 although three replicas are connected | **No broken promise.** The fault model now requires three clocks that agree on the token's expiry. Any other answer could be wrong. |
 | On 100 nodes, one destroyed machine or the shutdown of a site caused missed requests in a healthy site | **Not tried.** It needs that cluster. |

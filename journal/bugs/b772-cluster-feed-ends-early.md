@@ -13,6 +13,6 @@
   The price is that pages lack `is_end` while a node of such a group is unreachable, so `refquorum events` without `--follow` fails after 60 s (B984). After a long partition, that outlasts the fault (B985).
   A node that proxies the whole request, because of a stalled disk or a partition, can still select a node of 0.7.0. Its page has no field `is_end`.
   The only request of 0.7.0 that reveals votes is `/list-digests`. It scans a whole group, which is too slow for a page, and answers only an occupant, which the group may not have in 0.8.0.
-- **Remainder:** In such a group, a coordinator can restart without its unsynced event before any voter has learned of the commit. Excluding that would deny `is_end` to healthy clusters during the whole upgrade. It has no test.
+- **Remainder:** In such a group, a coordinator can restart without its unsynced event before any voter has learned of the commit. Excluding that would deny `is_end` to healthy clusters during the whole upgrade. That is [B1180](b1180-early-end-during-upgrade.md).
 - **Tests:** The simulated sequences `cluster_feed_ends_after_the_update_of_a_coordinator_in_a_partial_partition` and `cluster_feed_ends_after_the_update_of_a_coordinator_that_has_just_stopped_beside_a_dead_node`.
   The rule for a repository's feed has none. For mixed clusters: `page::tests::needs_all_logs_for_the_end_without_a_settled_majority`.

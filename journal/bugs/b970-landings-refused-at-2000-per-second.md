@@ -1,6 +1,7 @@
 # B970: a healthy cluster refused landings at 2,000 a second
 
 - **Status:** no defect was found. The lower capacity is a cost of other fixes.
+- **Why it breaks no promise:** A node at [overload](../../docs/api.md#overload) refuses requests, and a refused landing has no effect. [The limit of the queue](../../docs/landing.md) is documented, and the rate at which it fills depends on the machine, so no deterministic test can show it.
 - **Finder:** a model, in [the comparison with 0.7.0](../cost-of-version-8.md).
 - **Symptom:** Up to 15% of the landings got 503 for the limit on peer connections (B476). Release 0.7.0 refused none.
 - **Cause:** A batch whose pack exceeds the size of an attachment is pulled by the replicas before its transaction, which takes longer. Once a backlog has made the batches that large, they stay so while the load lasts.
