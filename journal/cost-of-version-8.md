@@ -57,3 +57,16 @@ Both loads again, three alternating runs. No push was refused, and no landing ha
 | Ref lookup p99, east | 4.00, 3.89, 4.08 | 4.25, 4.29, 4.16 |
 | Changes landed per second | 2,008, 1,966, 2,004 | 1,360, 1,425, 1,342 |
 | Refused landings | 0, 0, 0 | 17%, 13%, 17% |
+
+## The three failures of the brief
+
+Three alternating runs on one cluster each: `bench --duration 43s --fault pause:far-1@10s+30s`, `bench race` and `bench cleanup`, at their full sizes. The host withheld
+76 CPU-seconds in the first run of 3a907d0c, and 481 in the second of 57290089. No answer was wrong, no push or read through a running node was missed, each round had a winner, and no node served garbage.
+These are the figures of 57290089; those of 3a907d0c are in [the manual](../docs/performance.md#failures-and-capacity).
+
+| measure, ms | 57290089 |
+| --- | --- |
+| Near push p99 during the far pause; healthy | 8.3, 13.5, 7.1; 9.9, 32, 11.5 |
+| The losers' p99 | 87, 107, 84 |
+| Near push p99 during the race | 17, 40, 18 |
+| Near push p99 during the collections; healthy | 13.3, 12.6, 10.9; 8.4, 9.7, 8.3 |
