@@ -256,3 +256,51 @@ fn restore_does_not_overwrite_a_repository_that_has_moved_to_an_owner_without_ex
     backup.run_commands(&["delete receiver/app", "restore ."]);
     assert_eq!(cluster.open_remote("receiver/app").list_refs(EAST_1), old_refs);
 }
+
+#[test]
+fn export_follows_the_rename_of_a_restored_repository_and_not_its_relatives() {
+    let old_cluster = TestCluster::get_shared();
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let (backup, [reused, moved, source]) =
+        OwnerBackup::export_new_repositories(&old_cluster, "migrated", ["reused", "moved", "source"]);
+    backup.run_commands(&["fork OWNER/source OWNER/fork", "export . OWNER"]);
+    let backup = OwnerBackup { cluster: &cluster, ..backup };
+    // The cluster has two relatives of `source`, and no repository that is restored from it.
+    backup.run_commands(&[
+        "restore . OWNER/reused OWNER/moved OWNER/fork",
+        "fork OWNER/fork OWNER/new-fork",
+        "rename OWNER/reused OWNER/archived",
+        "rename OWNER/moved OWNER/current",
+        "create OWNER/reused",
+        "export . OWNER/reused",
+        "prune-exports . --keep 0s",
+    ]);
+    assert_eq!(backup.count_generations("reused"), 2);
+    let empty = RefMap::new();
+    let common = [("archived", &reused), ("reused", &empty), ("source", &source), ("fork", &source)];
+    let first_time = format_current_time();
+
+    backup.run_commands(&["export . OWNER/archived"]);
+    let second_time = format_current_time();
+    backup.run_commands(&["export ."]);
+    backup
+        .assert_restore("restore .", &[&common[..], &[("current", &moved), ("new-fork", &source)]].concat());
+    for time in [first_time, second_time] {
+        backup
+            .assert_restore(&format!("restore . --at {time}"), &[&common[..], &[("moved", &moved)]].concat());
+    }
+    backup.run_commands(&["prune-exports . --keep 0s"]);
+    assert_eq!(backup.count_generations("reused"), 1);
+}
+
+#[test]
+fn export_of_a_fork_under_the_new_name_hides_no_backup_of_its_source() {
+    let old_cluster = TestCluster::get_shared();
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let (backup, [refs]) = OwnerBackup::export_new_repositories(&old_cluster, "related", ["app"]);
+    backup.run_commands(&["fork OWNER/app OWNER/fork", "export . OWNER"]);
+    backup.run_commands(&["rename OWNER/app related-target/app", "export . OWNER"]);
+    let backup = OwnerBackup { cluster: &cluster, ..backup };
+    backup.run_commands(&["restore . OWNER/fork", "fork OWNER/fork related-target/app", "export ."]);
+    backup.assert_restore("restore . OWNER", &[("app", &refs), ("fork", &refs)]);
+}

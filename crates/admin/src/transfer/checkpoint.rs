@@ -6,12 +6,33 @@ use anyhow::{Result, ensure};
 use refquorum_types::RepositoryName;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::generation::compute_refs_checksum;
 use crate::client::{Client, ImportCheckpoint, RefMap, RepositoryDescription};
 
 const MAX_WRITE_ATTEMPT_COUNT: usize = 32;
+/// A stored `refs_checksum` is the [`compute_id_hash`] of the last restore, or this value, and then the [`compute_checksum`].
+const ABSENT_ID_HASH: &str = "0000000000000000";
+
+/// Identifies the exported repository in the checkpoint of a restored one. Unlike an origin, no fork inherits it.
+pub(super) fn compute_id_hash(id: &str) -> String {
+    format!("{:016x}", xxh3_64(id.as_bytes()))
+}
+
+impl ImportCheckpoint {
+    /// Returns the id hash and the checksum.
+    fn split_checksum(&self) -> Option<(&str, &str)> {
+        self.refs_checksum.as_ref()?.split_at_checked(ABSENT_ID_HASH.len())
+    }
+}
+
+impl RepositoryDescription {
+    /// Returns the [`compute_id_hash`] of the other repository whose generation this one is restored from.
+    pub(super) fn get_restored_id_hash(&self) -> Option<&str> {
+        Some(self.import_checkpoint.as_ref()?.split_checksum()?.0).filter(|hash| *hash != ABSENT_ID_HASH)
+    }
+}
 
 /// See `WriteVersions` of `refquorum-cluster`.
 #[derive(Deserialize)]
@@ -34,7 +55,7 @@ pub(super) struct CheckpointState {
 /// the settings or the name raises both `version` and `root_write_count` by 1, and so leaves the result unchanged.
 fn compute_checksum(refs_checksum: &str, version: u64, root_write_count: u64) -> String {
     let version_offset = version.wrapping_sub(root_write_count);
-    format!("{:032x}", xxh3_128(format!("{refs_checksum} {version_offset}").as_bytes()))
+    format!("{:016x}", xxh3_64(format!("{refs_checksum} {version_offset}").as_bytes()))
 }
 
 impl CheckpointState {
@@ -64,8 +85,8 @@ impl CheckpointState {
     /// Returns whether the checkpoint has the refs with `refs_checksum`, and no write of a ref has followed it.
     fn is_current(&self, refs_checksum: &str) -> bool {
         let WriteVersions { latest, root_write_count, .. } = self.write_versions;
-        self.import_checkpoint.refs_checksum
-            == Some(compute_checksum(refs_checksum, latest, root_write_count))
+        let expected = compute_checksum(refs_checksum, latest, root_write_count);
+        self.import_checkpoint.split_checksum().is_some_and(|(_, checksum)| checksum == expected)
     }
 
     /// Fails if a push since the last import may have left the ref history.
@@ -84,11 +105,17 @@ impl CheckpointState {
 pub(super) struct Checkpoint {
     refs_checksum: String,
     listed_at: Instant,
+    /// `None` keeps the stored one.
+    restored_id_hash: Option<String>,
 }
 
 impl Checkpoint {
     pub fn new(refs: &RefMap, listed_at: Instant) -> Self {
-        Self { refs_checksum: compute_refs_checksum(refs), listed_at }
+        Self { refs_checksum: compute_refs_checksum(refs), listed_at, restored_id_hash: None }
+    }
+
+    pub fn with_restored_id_hash(&self, restored_id_hash: Option<String>) -> Self {
+        Self { refs_checksum: self.refs_checksum.clone(), listed_at: self.listed_at, restored_id_hash }
     }
 
     pub fn is_recorded(&self, state: &CheckpointState) -> bool {
@@ -108,7 +135,10 @@ impl Checkpoint {
     ) -> Result<()> {
         for _ in 0..MAX_WRITE_ATTEMPT_COUNT {
             let WriteVersions { next_root, root_write_count, .. } = state.write_versions;
-            let checksum = compute_checksum(&self.refs_checksum, next_root, root_write_count + 1);
+            let stored_hash =
+                state.import_checkpoint.split_checksum().map_or(ABSENT_ID_HASH, |(hash, _)| hash);
+            let checksum = self.restored_id_hash.as_deref().unwrap_or(stored_hash).to_owned()
+                + &compute_checksum(&self.refs_checksum, next_root, root_write_count + 1);
             let age_milliseconds = self.listed_at.elapsed().as_millis() as u64;
             let field = json!({"refs_checksum": checksum, "age_milliseconds": age_milliseconds});
             settings.insert("import_checkpoint".into(), field);

@@ -29,7 +29,7 @@ use crate::client::{Client, RefMap, RepositoryDescription, allow_missing_reposit
 use crate::output::Output;
 use crate::verification::describe_unclonable_refs;
 
-const MAX_LISTING_COUNT: usize = 10;
+pub(super) const MAX_LISTING_COUNT: usize = 10;
 /// Covers the requests of one attempt. The transfer of its pack may take longer.
 const READER_TOKEN_TTL: Duration = Duration::from_hours(6);
 

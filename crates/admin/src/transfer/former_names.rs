@@ -2,14 +2,18 @@
 
 use std::collections::HashMap;
 use std::path::Path;
+use std::sync::OnceLock;
+use std::time::SystemTime;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use refquorum_types::RepositoryName;
 use serde::Deserialize;
 
+use super::checkpoint::compute_id_hash;
 use super::clock::Clocks;
+use super::export::MAX_LISTING_COUNT;
 use super::export_locks::DirectoryLock;
 use super::generation::{Generation, Manifest};
 use super::generation_store::{ExportedName, GenerationStore, StoreWriter, list_selected_names};
@@ -45,18 +49,82 @@ pub(super) struct FormerNames<'a> {
     listed_names: Mutex<Option<NameMap>>,
     /// The repositories that the run has exported or found unchanged.
     exported_names: Mutex<NameMap>,
+    /// The id of the restored repository for each `restored_id_hash`, if the run has needed that.
+    restored_ids: Mutex<Option<HashMap<String, String>>>,
+    /// The result of [`Self::read_restored_export_times`], after the last generation of the run.
+    restored_export_times: OnceLock<HashMap<String, SystemTime>>,
 }
 
 impl<'a> FormerNames<'a> {
     pub fn new(client: &'a Client, export_directory: &'a Path, clocks: &'a Clocks) -> Result<Self> {
         let cluster_id = read_cluster_id(client)?;
-        let (listed_names, exported_names) = Default::default();
-        Ok(Self { client, export_directory, clocks, cluster_id, listed_names, exported_names })
+        let (listed_names, exported_names, restored_ids, restored_export_times) = Default::default();
+        Ok(Self {
+            client,
+            export_directory,
+            clocks,
+            cluster_id,
+            listed_names,
+            exported_names,
+            restored_ids,
+            restored_export_times,
+        })
     }
 
     fn list_names(&self) -> Result<NameMap> {
         let listing = self.client.list_repository_ids(&[]).context("cannot list the renamed repositories")?;
         Ok(listing.into_iter().map(|(name, id)| (id, name)).collect())
+    }
+
+    /// Returns the id of a restored repository for each `restored_id_hash`. Reads the description of each repository that
+    /// has no export under its name.
+    fn list_restored_ids(&self) -> Result<HashMap<String, String>> {
+        let (mut pending_names, mut restored_ids) = (self.list_names()?, HashMap::new());
+        // A diverged repository has no id and no description.
+        pending_names.remove("");
+        for _ in 0..MAX_LISTING_COUNT {
+            let mut missed_names = NameMap::new();
+            for (id, name) in pending_names {
+                let manifest =
+                    self.read_current_manifest(&name).filter(|manifest| manifest.id.as_ref() == Some(&id));
+                let hash = if let Some(manifest) = manifest {
+                    manifest.recorded_settings.restored_id_hash
+                } else if let Some(description) =
+                    self.client.find_description(&name)?.filter(|found| found.id == id)
+                {
+                    description.get_restored_id_hash().map(String::from)
+                } else {
+                    missed_names.insert(id, name);
+                    continue;
+                };
+                restored_ids.extend(hash.map(|hash| (hash, id)));
+            }
+            if missed_names.is_empty() {
+                return Ok(restored_ids);
+            }
+            pending_names = self.list_names()?;
+            pending_names.retain(|id, _| missed_names.contains_key(id));
+        }
+        bail!("a repository is renamed during each of {MAX_LISTING_COUNT} listings")
+    }
+
+    /// Returns the id of a repository that is restored from a generation of the repository `exported_id`.
+    fn find_restored_id(&self, exported_id: &str) -> Result<Option<String>> {
+        let mut restored_ids = self.restored_ids.lock();
+        if restored_ids.is_none() {
+            *restored_ids = Some(self.list_restored_ids().context("cannot list the restored repositories")?);
+        }
+        Ok(restored_ids.as_ref().and_then(|ids| ids.get(&compute_id_hash(exported_id)).cloned()))
+    }
+
+    /// Returns the name of the repository `old_id`, from a listing that follows its loss of `name` to the repository `id`.
+    fn find_new_name(&self, old_id: &str, name: &RepositoryName, id: &str) -> Result<Option<String>> {
+        let mut listed_names = self.listed_names.lock();
+        let is_current = |names: &NameMap| names.get(id) == Some(name) && names.get(old_id) != Some(name);
+        if !listed_names.as_ref().is_some_and(is_current) {
+            *listed_names = Some(self.list_names()?);
+        }
+        Ok(listed_names.as_ref().and_then(|names| names.get(old_id)).map(ToString::to_string))
     }
 
     pub fn record_export(&self, name: &RepositoryName, id: &str) {
@@ -74,23 +142,27 @@ impl<'a> FormerNames<'a> {
         let id = &description.id;
         let Some(number) = writer.store.list_numbers()?.pop() else { return Ok(()) };
         // No restore can use a generation without a readable manifest.
-        let Ok(Generation { manifest, .. }) = writer.store.read_generation(number) else { return Ok(()) };
-        let Some(old_id) = manifest.id.filter(|old_id| old_id != id) else { return Ok(()) };
+        let Ok(generation) = writer.store.read_generation(number) else { return Ok(()) };
+        let Some(old_id) = generation.manifest.id.as_ref().filter(|old_id| *old_id != id) else {
+            return Ok(());
+        };
         let old_tombstone = writer.store.read_tombstone(number).ok().flatten().unwrap_or_default();
         if old_tombstone.is_obsolete_at(None) {
             return Ok(());
         }
-        let mut listed_names = self.listed_names.lock();
-        // A listing in which `id` has the name follows the rename or the deletion of `old_id`.
-        let is_current = |names: &NameMap| names.get(id) == Some(name) && names.get(&old_id) != Some(name);
-        if !listed_names.as_ref().is_some_and(is_current) {
-            *listed_names = Some(self.list_names()?);
+        let is_restored = description.get_restored_id_hash() == Some(compute_id_hash(old_id).as_str());
+        let mut new_name = self.find_new_name(old_id, name, id)?;
+        // A restore into this cluster has given the repository another id. Only cluster version 8 records that.
+        if new_name.is_none()
+            && !is_restored
+            && description.import_checkpoint.is_some()
+            && !self.is_from_this_cluster(&writer.store, &generation)
+            && let Some(restored_id) = self.find_restored_id(old_id)?
+        {
+            new_name = self.find_new_name(&restored_id, name, id)?;
         }
-        let new_name = listed_names.as_ref().and_then(|names| names.get(&old_id)).map(ToString::to_string);
-        drop(listed_names);
         // A restore gives the newest generation its former name, which undoes the rename.
-        let origin_id = manifest.recorded_settings.origin_id.as_ref().unwrap_or(&old_id);
-        if new_name.is_some() || (old_tombstone.new_name.is_some() && description.has_origin(origin_id)) {
+        if new_name.is_some() || (old_tombstone.new_name.is_some() && is_restored) {
             writer.write_tombstone(number, &Tombstone { new_name, obsolete_at: None })?;
         }
         Ok(())
@@ -155,10 +227,8 @@ impl<'a> FormerNames<'a> {
             let is_obsolete = match names.get(id) {
                 Some(new_name) => self.has_later_export(generation, id, new_name),
                 // Another cluster, such as a new one before its restore, proves no deletion.
-                None if self.cluster_id.as_ref().is_some_and(|id| store.is_from_cluster(generation, id)) => {
-                    true
-                }
-                None if self.has_restored_export(generation, &old) => true,
+                None if self.is_from_this_cluster(store, generation) => true,
+                None if self.has_restored_export(generation, id, &old) => true,
                 None => return Ok(None),
             };
             let new = match is_obsolete {
@@ -191,6 +261,10 @@ impl<'a> FormerNames<'a> {
         writer.write_tombstone(number, &tombstone)
     }
 
+    fn is_from_this_cluster(&self, store: &GenerationStore, generation: &Generation) -> bool {
+        self.cluster_id.as_ref().is_some_and(|id| store.is_from_cluster(generation, id))
+    }
+
     /// Returns whether the newest generation of `name` replaces `generation` of the repository `id`.
     fn has_later_export(&self, generation: &Generation, id: &String, name: &RepositoryName) -> bool {
         self.read_current_manifest(name).is_some_and(|current| {
@@ -200,16 +274,36 @@ impl<'a> FormerNames<'a> {
         })
     }
 
-    /// Returns whether the new name in `tombstone` has a later export of a repository that is restored from `generation`.
-    fn has_restored_export(&self, generation: &Generation, tombstone: &Tombstone) -> bool {
-        let Ok(Some(name)) = tombstone.parse_required_name(None) else { return false };
-        let manifest = &generation.manifest;
-        let origin_id = manifest.recorded_settings.origin_id.as_ref().or(manifest.id.as_ref());
-        self.read_current_manifest(&name).is_some_and(|current| {
-            current.cluster_id == self.cluster_id
-                && current.recorded_settings.origin_id.as_ref() == origin_id
-                && current.completed_at > manifest.completed_at
-        })
+    /// Returns whether a repository that is restored from the repository `id` has a later export than `generation`: from this
+    /// cluster, which lacks `id`, or under the new name in `tombstone`.
+    fn has_restored_export(&self, generation: &Generation, id: &str, tombstone: &Tombstone) -> bool {
+        let (hash, time) = (compute_id_hash(id), generation.manifest.completed_at);
+        let has_export_under = |name: RepositoryName| {
+            let store = GenerationStore::new(self.export_directory, &name);
+            store.list_numbers().unwrap_or_default().into_iter().any(|number| {
+                store.read_generation(number).is_ok_and(|Generation { manifest, .. }| {
+                    manifest.recorded_settings.restored_id_hash.as_ref() == Some(&hash)
+                        && manifest.completed_at > time
+                })
+            })
+        };
+        self.restored_export_times.get_or_init(|| self.read_restored_export_times()).get(&hash) > Some(&time)
+            || tombstone.parse_required_name(None).ok().flatten().is_some_and(has_export_under)
+    }
+
+    /// Returns the latest `completed_at` for each `restored_id_hash` among the newest generations that are from this
+    /// cluster. Omits what is unreadable, because that replaces no other generation.
+    fn read_restored_export_times(&self) -> HashMap<String, SystemTime> {
+        let read_entry = |entry: ExportedName| {
+            let store = GenerationStore::new(self.export_directory, &entry.path_name);
+            let generation = store.read_generation(store.list_numbers().ok()?.pop()?).ok()?;
+            let hash = generation.manifest.recorded_settings.restored_id_hash.clone()?;
+            self.is_from_this_cluster(&store, &generation).then_some((hash, generation.manifest.completed_at))
+        };
+        let names = list_selected_names(self.export_directory, &[]).unwrap_or_default();
+        let mut entries: Vec<_> = names.into_iter().filter_map(read_entry).collect();
+        entries.sort_unstable();
+        entries.into_iter().collect()
     }
 
     /// Returns the manifest of the newest generation of `name`, if that is readable and has no tombstone.

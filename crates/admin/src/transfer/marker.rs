@@ -136,6 +136,7 @@ impl<'a> TransferMarker<'a> {
                 allow_fsck_errors,
                 origin_id: _,
                 added_origin_ids: _,
+                restored_id_hash: _,
             }) => (
                 Some(*max_stored_size),
                 write_rules.as_ref(),
@@ -174,7 +175,14 @@ impl<'a> TransferMarker<'a> {
         }
         let has_changes = !request.is_empty();
         if let Some(state) = CheckpointState::read_state(self.client, self.name, &description)? {
-            checkpoint.write_with_settings(self.client, self.name, state, request)?;
+            let id_hash = self.recorded_settings.and_then(|settings| settings.restored_id_hash.clone());
+            let id_hash = id_hash.filter(|hash| *hash != super::checkpoint::compute_id_hash(&description.id));
+            checkpoint.with_restored_id_hash(id_hash).write_with_settings(
+                self.client,
+                self.name,
+                state,
+                request,
+            )?;
         } else if has_changes {
             self.client.update_settings(self.name, &request.into())?;
         }

@@ -19,6 +19,9 @@ pub(super) struct RecordedSettings {
     pub origin_id: Option<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub added_origin_ids: Vec<String>,
+    /// See [`RepositoryDescription::get_restored_id_hash`]. A restore replaces it by the hash of the manifest's `id`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restored_id_hash: Option<String>,
 }
 
 impl RepositoryDescription {
@@ -49,13 +52,20 @@ impl RecordedSettings {
             allow_fsck_errors,
             origin_id,
             added_origin_ids: added_origin_ids.clone(),
+            restored_id_hash: description.get_restored_id_hash().map(String::from),
         }
     }
 
     /// Returns whether an export of `description` would record the same settings.
     pub fn matches_description(&self, description: &RepositoryDescription) -> bool {
-        let Self { max_stored_size, write_rules, allow_fsck_errors, origin_id, added_origin_ids } =
-            Self::from_description(description);
+        let Self {
+            max_stored_size,
+            write_rules,
+            allow_fsck_errors,
+            origin_id,
+            added_origin_ids,
+            restored_id_hash: _,
+        } = Self::from_description(description);
         self.max_stored_size == max_stored_size
             && self.write_rules.clone().unwrap_or_default() == write_rules.unwrap_or_default()
             && self.allow_fsck_errors == allow_fsck_errors
@@ -65,8 +75,14 @@ impl RecordedSettings {
 
     /// Returns whether a setting has its default value in `description`, and another one here.
     pub fn has_additional_setting(&self, description: &RepositoryDescription) -> bool {
-        let Self { max_stored_size, write_rules, allow_fsck_errors, origin_id: _, added_origin_ids: _ } =
-            Self::from_description(description);
+        let Self {
+            max_stored_size,
+            write_rules,
+            allow_fsck_errors,
+            origin_id: _,
+            added_origin_ids: _,
+            restored_id_hash: _,
+        } = Self::from_description(description);
         let has_rules =
             |rules: &Option<WriteRules>| rules.as_ref().is_some_and(|rules| *rules != WriteRules::default());
         (self.max_stored_size.is_some() && max_stored_size.is_none())
@@ -76,8 +92,14 @@ impl RecordedSettings {
 
     /// Returns whether a restore has nothing to change in `description`. Nothing clears `allow_fsck_errors`.
     pub fn is_restored(&self, description: &RepositoryDescription) -> bool {
-        let Self { max_stored_size, write_rules, allow_fsck_errors, origin_id: _, added_origin_ids: _ } =
-            Self::from_description(description);
+        let Self {
+            max_stored_size,
+            write_rules,
+            allow_fsck_errors,
+            origin_id: _,
+            added_origin_ids: _,
+            restored_id_hash: _,
+        } = Self::from_description(description);
         self.max_stored_size == max_stored_size
             && self.write_rules.as_ref().is_none_or(|rules| *rules == write_rules.unwrap_or_default())
             && (allow_fsck_errors || !self.allow_fsck_errors)

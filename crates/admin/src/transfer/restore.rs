@@ -10,8 +10,9 @@ use refquorum_types::RepositoryName;
 use serde::de::IgnoredAny;
 
 use super::chain_objects::ChainObjects;
+use super::checkpoint::compute_id_hash;
 use super::clock::parse_time;
-use super::generation::Chain;
+use super::generation::{Chain, Manifest};
 use super::generation_store::{ExportedName, GenerationStore, list_exported_names};
 use super::git::RefListing;
 use super::import::{DestinationArguments, Import, build_outcome};
@@ -134,24 +135,36 @@ impl RestoreArguments {
             }
         }
         // An export that is killed, or runs in another shard, can leave a tombstone beside a later generation.
-        let read_identity = |item: &RestoreItem| {
+        let read_manifest = |item: &RestoreItem| {
             let Action::Restore(number) = item.action else { return None };
             let store = GenerationStore::new(&self.export_directory, &item.path_name);
-            let manifest = store.read_generation(number).ok()?.manifest;
-            manifest.id.map(|id| (id, manifest.completed_at))
+            Some(store.read_generation(number).ok()?.manifest)
         };
         let renamed_indexes: Vec<_> =
             (0..items.len()).filter(|index| self.is_renamed(&items[*index])).collect();
         if renamed_items.is_empty() && renamed_indexes.is_empty() {
             return items;
         }
-        let mut latest_times = HashMap::new();
-        for (id, time) in items.iter().chain(&renamed_items).filter_map(read_identity) {
+        let (mut latest_times, mut restored_times) = (HashMap::new(), HashMap::new());
+        for item in items.iter().chain(&renamed_items) {
+            let Some(Manifest { id: Some(id), completed_at: time, recorded_settings, .. }) =
+                read_manifest(item)
+            else {
+                continue;
+            };
             let latest_time = latest_times.entry(id).or_insert(time);
             *latest_time = time.max(*latest_time);
+            restored_times
+                .extend(recorded_settings.restored_id_hash.map(|hash| ((item.name.to_string(), hash), time)));
         }
         let has_later_export = |item: &RestoreItem| {
-            read_identity(item).is_some_and(|(id, time)| latest_times.get(&id) > Some(&time))
+            let Some(Manifest { id: Some(id), completed_at: time, .. }) = read_manifest(item) else {
+                return false;
+            };
+            // A restored repository replaces the exported one only under the new name, because both can exist.
+            let restored_time =
+                self.read_new_name(item).and_then(|name| restored_times.get(&(name, compute_id_hash(&id))));
+            latest_times.get(&id).max(restored_time) > Some(&time)
         };
         for index in renamed_indexes {
             if has_later_export(&items[index]) {
@@ -183,11 +196,14 @@ impl RestoreArguments {
     /// Returns whether `item` is restored only as the last export of a renamed repository. `select_action` has reported
     /// an unreadable tombstone.
     fn is_renamed(&self, item: &RestoreItem) -> bool {
-        let Action::Restore(number) = item.action else { return false };
-        let store = GenerationStore::new(&self.export_directory, &item.path_name);
         !self.include_deleted
             && !self.selection.names_repository(&item.name)
-            && matches!(store.read_tombstone(number), Ok(Some(tombstone)) if tombstone.new_name.is_some())
+            && self.read_new_name(item).is_some()
+    }
+
+    fn read_new_name(&self, item: &RestoreItem) -> Option<String> {
+        let Action::Restore(number) = item.action else { return None };
+        GenerationStore::new(&self.export_directory, &item.path_name).read_tombstone(number).ok()??.new_name
     }
 
     fn select_action(&self, ExportedName { name, path_name }: &ExportedName) -> Result<Action> {
@@ -263,6 +279,7 @@ pub(crate) fn restore_repositories(
         let manifest = &chain.get_last().manifest;
         let mut settings = manifest.recorded_settings.clone();
         settings.origin_id = settings.origin_id.or(manifest.id.clone());
+        settings.restored_id_hash = manifest.id.as_deref().map(compute_id_hash);
         let recorded_settings = manifest.id.is_some().then_some(&settings);
         // The directory of its new owner may have a later export of a moved repository.
         let owner = Selector::Owner(name.as_str().split('/').next().unwrap_or_default().into());
