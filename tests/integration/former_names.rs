@@ -304,3 +304,15 @@ fn export_of_a_fork_under_the_new_name_hides_no_backup_of_its_source() {
     backup.run_commands(&["restore . OWNER/fork", "fork OWNER/fork related-target/app", "export ."]);
     backup.assert_restore("restore . OWNER", &[("app", &refs), ("fork", &refs)]);
 }
+
+#[test]
+fn export_hides_no_backup_of_an_undeleted_and_renamed_repository() {
+    let cluster = TestCluster::get_shared();
+    let (backup, [refs, kept]) = OwnerBackup::export_new_repositories(&cluster, "undeleted", ["app", "kept"]);
+    backup.run_commands(&["delete OWNER/app", "export . OWNER"]);
+    let deletion_time = format_current_time();
+    backup.run_commands(&["undelete OWNER/app", "rename OWNER/app OWNER/legacy", "create OWNER/app"]);
+    backup.run_commands(&["export . OWNER/app", "prune-exports . --keep 0s"]);
+    backup.assert_restore("restore .", &[("app", &RefMap::new()), ("kept", &kept), ("legacy", &refs)]);
+    backup.assert_restore(&format!("restore . --at {deletion_time}"), &[("kept", &kept)]);
+}

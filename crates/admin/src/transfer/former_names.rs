@@ -147,7 +147,7 @@ impl<'a> FormerNames<'a> {
             return Ok(());
         };
         let old_tombstone = writer.store.read_tombstone(number).ok().flatten().unwrap_or_default();
-        if old_tombstone.is_obsolete_at(None) {
+        if old_tombstone.is_obsolete_at(None) && !old_tombstone.is_deleted {
             return Ok(());
         }
         let is_restored = description.get_restored_id_hash() == Some(compute_id_hash(old_id).as_str());
@@ -162,8 +162,16 @@ impl<'a> FormerNames<'a> {
             new_name = self.find_new_name(&restored_id, name, id)?;
         }
         // A restore gives the newest generation its former name, which undoes the rename.
-        if new_name.is_some() || (old_tombstone.new_name.is_some() && is_restored) {
-            writer.write_tombstone(number, &Tombstone { new_name, obsolete_at: None })?;
+        if new_name.is_some()
+            || (old_tombstone.new_name.is_some() && is_restored && !old_tombstone.is_deleted)
+        {
+            let deletion =
+                old_tombstone.obsolete_at.map(|time| (time, Timestamp(self.clocks.read_latest_time())));
+            let reverted_deletion = deletion.or(old_tombstone.reverted_deletion);
+            writer.write_tombstone(
+                number,
+                &Tombstone { new_name, reverted_deletion, ..Tombstone::default() },
+            )?;
         }
         Ok(())
     }
@@ -232,10 +240,12 @@ impl<'a> FormerNames<'a> {
                 None => return Ok(None),
             };
             let new = match is_obsolete {
-                true => {
-                    Tombstone { obsolete_at: Some(Timestamp(self.clocks.read_latest_time())), ..old.clone() }
-                }
-                false => Tombstone { new_name: names.get(id).map(ToString::to_string), obsolete_at: None },
+                true => Tombstone {
+                    obsolete_at: Some(Timestamp(self.clocks.read_latest_time())),
+                    is_deleted: !names.contains_key(id) && self.is_from_this_cluster(store, generation),
+                    ..old.clone()
+                },
+                false => Tombstone { new_name: names.get(id).map(ToString::to_string), ..old.clone() },
             };
             let is_unneeded = old.is_obsolete_at(None)
                 || (is_hidden && is_obsolete)

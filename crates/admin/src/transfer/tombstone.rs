@@ -26,12 +26,22 @@ pub(super) struct Tombstone {
     pub new_name: Option<String>,
     /// When an export has found the repository deleted, or exported under another name.
     pub obsolete_at: Option<Timestamp>,
+    /// Whether `obsolete_at` records a deletion, which an undeletion can revert.
+    #[serde(default)]
+    pub is_deleted: bool,
+    /// The `obsolete_at` of a reverted deletion, and when an export has found the repository again.
+    #[serde(default)]
+    pub reverted_deletion: Option<(Timestamp, Timestamp)>,
 }
 
 impl Tombstone {
     /// `None` stands for the present.
     pub fn is_obsolete_at(&self, time: Option<SystemTime>) -> bool {
         self.obsolete_at.is_some_and(|obsolete_at| time.is_none_or(|time| obsolete_at.0 <= time))
+            || self
+                .reverted_deletion
+                .zip(time)
+                .is_some_and(|((start, end), time)| (start.0..end.0).contains(&time))
     }
 
     /// Returns the name under which a restore at `time` needs the generation, even if that is superseded.
