@@ -156,7 +156,7 @@ impl<'a> FormerNames<'a> {
         if new_name.is_none()
             && !is_restored
             && description.import_checkpoint.is_some()
-            && !self.is_from_this_cluster(&writer.store, &generation)
+            && !self.is_from_this_cluster(writer.store, &generation)
             && let Some(restored_id) = self.find_restored_id(old_id)?
         {
             new_name = self.find_new_name(&restored_id, name, id)?;
