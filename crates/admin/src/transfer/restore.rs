@@ -140,8 +140,7 @@ impl RestoreArguments {
             let manifest = store.read_generation(number).ok()?.manifest;
             manifest.id.map(|id| (id, manifest.completed_at))
         };
-        let renamed_indexes: Vec<_> =
-            (0..items.len()).filter(|index| self.is_renamed(&items[*index])).collect();
+        let renamed_indexes = self.select_renamed_indexes(&items);
         if renamed_items.is_empty() && renamed_indexes.is_empty() {
             return items;
         }
@@ -178,6 +177,28 @@ impl RestoreArguments {
             items.push(item);
         }
         items
+    }
+
+    /// Returns the indexes of the renamed `items` whose new name has a later generation. One under a third name can have
+    /// an older state, because an export that finds a generation unchanged keeps its `completed_at`.
+    fn select_renamed_indexes(&self, items: &[RestoreItem]) -> Vec<usize> {
+        let items_by_name: HashMap<_, _> = items.iter().rev().map(|item| (&item.name, item)).collect();
+        let read_completion_time = |item: &RestoreItem| {
+            let Action::Restore(number) = item.action else { return None };
+            let store = GenerationStore::new(&self.export_directory, &item.path_name);
+            Some(store.read_generation(number).ok()?.manifest.completed_at)
+        };
+        let find_new_item = |item: &RestoreItem| {
+            let Action::Restore(number) = item.action else { return None };
+            let store = GenerationStore::new(&self.export_directory, &item.path_name);
+            items_by_name.get(&store.read_tombstone(number).ok()??.parse_required_name(self.time).ok()??)
+        };
+        let is_selected = |item: &RestoreItem| {
+            self.is_renamed(item)
+                && find_new_item(item)
+                    .is_some_and(|new_item| read_completion_time(new_item) > read_completion_time(item))
+        };
+        (0..items.len()).filter(|index| is_selected(&items[*index])).collect()
     }
 
     /// Returns whether `item` is restored only as the last export of a renamed repository. `select_action` has reported
