@@ -34,7 +34,10 @@ def set_clocks(cluster: Cluster, unix_time: float) -> None:
     for node in NODES:
         cluster.run_dev("start", node, "--binary", str(wrapper))
     assert cluster.wait_until_ready(NODES, 60), "the nodes are not ready after 60 s"
-    offset_file.write_text(f"{round(unix_time - time.time()):+d}")
+    # A node must not read the truncated file.
+    temporary_file = offset_file.with_suffix(".new")
+    temporary_file.write_text(f"{round(unix_time - time.time()):+d}")
+    temporary_file.replace(offset_file)
 
 
 def test_import(cluster: Cluster) -> Verdict:
