@@ -114,15 +114,16 @@ fn restore_omits_the_former_name_of_a_repository_that_a_later_run_has_exported()
 #[test]
 fn restore_keeps_the_last_exported_refs_beside_a_later_generation_under_a_third_name() {
     let cluster = TestCluster::get_shared();
-    let (backup, [refs]) = OwnerBackup::export_new_repositories(&cluster, "returned", ["app"]);
+    let (backup, [refs, other]) =
+        OwnerBackup::export_new_repositories(&cluster, "returned", ["app", "other"]);
     let (remote, oid) = (cluster.open_remote("returned-second/app"), refs.values().next().unwrap().as_str());
-    backup.run_commands(&["rename OWNER/app OWNER-second/app"]);
+    backup.run_commands(&["create OWNER-second/other", "rename OWNER/app OWNER-second/app"]);
     remote.update_refs(EAST_1, &[("refs/heads/topic", None, Some(oid))]).expect_status(200);
     backup.run_commands(&["export . OWNER-second"]);
     remote.update_refs(EAST_1, &[("refs/heads/topic", Some(oid), None)]).expect_status(200);
     backup.run_commands(&["rename OWNER-second/app OWNER/app", "export . OWNER"]);
     backup.run_commands(&["rename OWNER/app OWNER-third/app", "export . OWNER", "export . OWNER-second"]);
-    backup.assert_restore("restore .", &[("app", &refs)]);
+    backup.assert_restore("restore .", &[("app", &refs), ("other", &other)]);
 }
 
 #[test]
