@@ -112,6 +112,21 @@ fn restore_omits_the_former_name_of_a_repository_that_a_later_run_has_exported()
 }
 
 #[test]
+fn restore_keeps_the_last_exported_refs_beside_a_later_generation_under_a_third_name() {
+    let cluster = TestCluster::get_shared();
+    let (backup, [refs, other]) =
+        OwnerBackup::export_new_repositories(&cluster, "returned", ["app", "other"]);
+    let (remote, oid) = (cluster.open_remote("returned-second/app"), refs.values().next().unwrap().as_str());
+    backup.run_commands(&["create OWNER-second/other", "rename OWNER/app OWNER-second/app"]);
+    remote.update_refs(EAST_1, &[("refs/heads/topic", None, Some(oid))]).expect_status(200);
+    backup.run_commands(&["export . OWNER-second"]);
+    remote.update_refs(EAST_1, &[("refs/heads/topic", Some(oid), None)]).expect_status(200);
+    backup.run_commands(&["rename OWNER-second/app OWNER/app", "export . OWNER"]);
+    backup.run_commands(&["rename OWNER/app OWNER-third/app", "export . OWNER", "export . OWNER-second"]);
+    backup.assert_restore("restore .", &[("app", &refs), ("other", &other)]);
+}
+
+#[test]
 fn export_of_another_cluster_records_no_deletion() {
     let (old_cluster, cluster) =
         (TestCluster::get_shared(), TestCluster::start_private(&["--set=group_count=1"]));
@@ -255,4 +270,64 @@ fn restore_does_not_overwrite_a_repository_that_has_moved_to_an_owner_without_ex
 
     backup.run_commands(&["delete receiver/app", "restore ."]);
     assert_eq!(cluster.open_remote("receiver/app").list_refs(EAST_1), old_refs);
+}
+
+#[test]
+fn export_follows_the_rename_of_a_restored_repository_and_not_its_relatives() {
+    let old_cluster = TestCluster::get_shared();
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let (backup, [reused, moved, source]) =
+        OwnerBackup::export_new_repositories(&old_cluster, "migrated", ["reused", "moved", "source"]);
+    backup.run_commands(&["fork OWNER/source OWNER/fork", "export . OWNER"]);
+    let backup = OwnerBackup { cluster: &cluster, ..backup };
+    // The cluster has two relatives of `source`, and no repository that is restored from it.
+    backup.run_commands(&[
+        "restore . OWNER/reused OWNER/moved OWNER/fork",
+        "fork OWNER/fork OWNER/new-fork",
+        "rename OWNER/reused OWNER/archived",
+        "rename OWNER/moved OWNER/current",
+        "create OWNER/reused",
+        "export . OWNER/reused",
+        "prune-exports . --keep 0s",
+    ]);
+    assert_eq!(backup.count_generations("reused"), 2);
+    let empty = RefMap::new();
+    let common = [("archived", &reused), ("reused", &empty), ("source", &source), ("fork", &source)];
+    let first_time = format_current_time();
+
+    backup.run_commands(&["export . OWNER/archived"]);
+    let second_time = format_current_time();
+    backup.run_commands(&["export ."]);
+    backup
+        .assert_restore("restore .", &[&common[..], &[("current", &moved), ("new-fork", &source)]].concat());
+    for time in [first_time, second_time] {
+        backup
+            .assert_restore(&format!("restore . --at {time}"), &[&common[..], &[("moved", &moved)]].concat());
+    }
+    backup.run_commands(&["prune-exports . --keep 0s"]);
+    assert_eq!(backup.count_generations("reused"), 1);
+}
+
+#[test]
+fn export_of_a_fork_under_the_new_name_hides_no_backup_of_its_source() {
+    let old_cluster = TestCluster::get_shared();
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let (backup, [refs]) = OwnerBackup::export_new_repositories(&old_cluster, "related", ["app"]);
+    backup.run_commands(&["fork OWNER/app OWNER/fork", "export . OWNER"]);
+    backup.run_commands(&["rename OWNER/app related-target/app", "export . OWNER"]);
+    let backup = OwnerBackup { cluster: &cluster, ..backup };
+    backup.run_commands(&["restore . OWNER/fork", "fork OWNER/fork related-target/app", "export ."]);
+    backup.assert_restore("restore . OWNER", &[("app", &refs), ("fork", &refs)]);
+}
+
+#[test]
+fn export_hides_no_backup_of_an_undeleted_and_renamed_repository() {
+    let cluster = TestCluster::get_shared();
+    let (backup, [refs, kept]) = OwnerBackup::export_new_repositories(&cluster, "undeleted", ["app", "kept"]);
+    backup.run_commands(&["delete OWNER/app", "export . OWNER"]);
+    let deletion_time = format_current_time();
+    backup.run_commands(&["undelete OWNER/app", "rename OWNER/app OWNER/legacy", "create OWNER/app"]);
+    backup.run_commands(&["export . OWNER/app", "prune-exports . --keep 0s"]);
+    backup.assert_restore("restore .", &[("app", &RefMap::new()), ("kept", &kept), ("legacy", &refs)]);
+    backup.assert_restore(&format!("restore . --at {deletion_time}"), &[("kept", &kept)]);
 }
