@@ -162,6 +162,23 @@ fn rejects_a_mirror_push_that_would_keep_a_stored_ref() {
     assert!(is_success, "{output}");
 }
 
+/// B1204
+#[test]
+fn mirror_push_of_a_token_with_a_land_pattern_updates_the_other_refs() {
+    let cluster = TestCluster::get_shared();
+    let (remote, _, local) = create_remotes(&cluster);
+    let oid = commit_change(&local, "file", "text");
+    assert!(push_change(&local, &remote.get_url(WEST_1), &["HEAD:refs/land/main"]).0);
+    let request = json!({"repository": remote.name, "write": ["refs/*"], "land": [MAIN], "ttl_seconds": 600});
+    let response = cluster.call_api(EAST_1, "POST", "tokens", &request).expect_json(201);
+    let token = response["token"].as_str().unwrap().into();
+    let agent = Remote { cluster: &cluster, name: remote.name.clone(), token };
+    local.run_git(&["branch", "--force", "main", &oid]);
+    let (is_success, output) = push_change(&local, &agent.get_url(WEST_1), &["--mirror"]);
+    assert!(!is_success && output.contains("alias of refs/land/main,"), "{output}");
+    remote.assert_refs(&[(MAIN, &oid), ("refs/land/main", &oid)]);
+}
+
 #[test]
 fn names_the_commits_that_a_rebase_skips() {
     let cluster = TestCluster::get_shared();

@@ -11,7 +11,7 @@ use crate::api::merges::{build_change, convert_result};
 use crate::audit_log::annotate_request;
 use crate::call::Call;
 use crate::error::{Error, Result};
-use crate::listing::LAND_PREFIX;
+use crate::listing::{LAND_PREFIX, resolve_land_alias};
 use crate::token::redact_tokens;
 
 /// Returns the last value of the push option `name`.
@@ -39,10 +39,15 @@ fn check_options(request: &PushRequest) -> Result<()> {
 }
 
 /// A token without `land` patterns that may write the name itself does so, unless the push has the option `method`.
+/// The deletion of an alias by a push that prunes is not a landing.
 pub(super) fn is_landing(call: &Call<'_>, request: &PushRequest) -> bool {
     request.commands.iter().filter(|command| command.name.starts_with(LAND_PREFIX)).any(|command| {
+        let name = String::from_utf8_lossy(&command.name);
+        if command.new_oid.is_none() && resolve_land_alias(&name).is_some() {
+            return false;
+        }
         call.claims.has_land_patterns()
-            || !call.claims.get_write_scope().has_match(&String::from_utf8_lossy(&command.name))
+            || !call.claims.get_write_scope().has_match(&name)
             || !matches!(find_option(request, "method"), Ok(None))
     })
 }
