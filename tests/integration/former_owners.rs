@@ -225,6 +225,64 @@ fn later_repository_executes_an_equal_key_field_with_a_new_header() {
     }
 }
 
+/// Creates `MAIN` with `base_path`, and a source branch. Returns a commit and a merge with the field `idempotency_key`.
+fn prepare_field_requests(
+    remote: &Remote,
+    source: &GitRepository,
+    base_path: &str,
+) -> [(&'static str, Value); 2] {
+    let url = remote.get_url(EAST_1);
+    source.run_git(&["push", &url, "HEAD:refs/heads/source", &format!("HEAD~1:{MAIN}")]);
+    let [base, oid] = ["HEAD~1", "HEAD"].map(|name| source.run_git(&["rev-parse", name]).trim().to_owned());
+    remote.create_commit(EAST_1, &build_file_commit(MAIN, Some(&base), base_path));
+    let mut commit = build_file_commit(BRANCH, None, "file");
+    commit["idempotency_key"] = "field".into();
+    [
+        ("/commits", commit),
+        ("/merges", json!({"target": MAIN, "source_oid": oid, "idempotency_key": "field"})),
+    ]
+}
+
+/// B1200, B1203
+#[test]
+fn header_keeps_the_result_that_its_key_field_has_selected() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    local.commit_file("base", "text");
+    local.commit_file("source", "text");
+    let requests = prepare_field_requests(&remote, &local, "first");
+    let send_requests = |key, expected_status| {
+        requests.each_ref().map(|(suffix, body)| {
+            send_keyed(&remote, WEST_1, key, "POST", suffix, body).expect_status(expected_status).text
+        })
+    };
+    let delete_repository = || remote.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
+    let first_results = send_requests("first", 201);
+    assert_eq!(send_requests("repeated", 200), first_results);
+    delete_repository();
+    assert_eq!(send_requests("missing", 200), first_results);
+
+    remote.call_api(EAST_1, "PUT", "", &json!({})).expect_status(201);
+    prepare_field_requests(&remote, &local, "second");
+    assert_eq!(send_requests("repeated", 200), first_results);
+    let second_results = send_requests("second", 201);
+    assert_ne!(second_results, first_results);
+    delete_repository();
+    for (key, expected) in
+        [("first", &first_results), ("repeated", &first_results), ("second", &second_results)]
+    {
+        assert_eq!(&send_requests(key, 200), expected, "key={key}");
+    }
+
+    remote.call_api(EAST_1, "PUT", "", &json!({})).expect_status(201);
+    prepare_field_requests(&remote, &local, "third");
+    let expected_refs = remote.list_refs(WEST_1);
+    for (suffix, body) in &requests {
+        send_keyed(&remote, WEST_1, "missing", "POST", suffix, body);
+    }
+    assert_eq!(remote.list_refs(WEST_1), expected_refs);
+}
+
 /// B1045
 #[test]
 fn keyed_write_keeps_its_outcome_in_a_repository_with_another_object_format() {

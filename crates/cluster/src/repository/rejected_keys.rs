@@ -143,6 +143,24 @@ impl Repository {
         } else {
             self.read_refs([Selector::Name(write.build_register_name())]).await?;
         }
+        self.find_write_receipt(write).await
+    }
+
+    /// Call it before this repository answers `write` from a receipt. If that has another `header_digest`, a mark for the
+    /// header of `write` leads a later owner of the name to it.
+    pub async fn record_repetition(&self, write: &KeyedWrite) -> Result<()> {
+        let Some(digest) = write.header_digest.filter(|_| !write.ignores_former_owners) else {
+            return Ok(());
+        };
+        if self.find_write_receipt(write).await?.is_none_or(|receipt| receipt.header_digest != Some(digest)) {
+            self.exchange_rejections(vec![digest], true).await?;
+            // This read confirms the name, so every later owner finds the mark.
+            self.read_refs([]).await?;
+        }
+        Ok(())
+    }
+
+    async fn find_write_receipt(&self, write: &KeyedWrite) -> Result<Option<Receipt>> {
         if write.is_landing {
             let branch = self.read_branch_state(&write.ref_name).await?;
             return Ok(self.find_landing_receipts(&branch, vec![write.digest]).await?.first().copied());

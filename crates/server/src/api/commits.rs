@@ -192,6 +192,7 @@ pub(crate) async fn create_commit(call: &Call<'_>, repository: &Repository) -> R
         (Err(error), Some(write)) if !error.is_rejection() && !error.is_outcome_unknown() => {
             let receipt = repository.find_local_receipt(&name, write.digest)?.ok_or(error)?;
             repository.read_refs([]).await?;
+            Box::pin(repository.record_repetition(&write)).await?;
             confirm_repetition(call).await.map(|()| receipt)?
         }
         (Err(error), _) => return Err(error),

@@ -132,10 +132,14 @@ pub(crate) async fn create_merge(call: &Call<'_>, repository: &Repository) -> Re
     let attempt = async {
         let result =
             landings.land_change(repository, call.build_writer(), request?, None, lost_nodes).await?;
-        convert_result(&target, result).map(KeyedResult::Executed)
+        let result @ (old_oid, ..) = convert_result(&target, result)?;
+        if let (Some(write), None) = (&write, old_oid) {
+            Box::pin(repository.record_repetition(write)).await?;
+        }
+        Ok(KeyedResult::Executed(result))
     };
-    let result = match write {
-        Some(write) => run_keyed_write(call, repository, &write, &[], attempt).await?,
+    let result = match &write {
+        Some(write) => run_keyed_write(call, repository, write, &[], attempt).await?,
         None => attempt.await?,
     };
     let (old_oid, oid, skipped_oids) = match result {

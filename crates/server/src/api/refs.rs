@@ -264,7 +264,11 @@ pub(super) async fn apply_transaction_once(
     let mut writer = call.build_writer();
     writer.header_digest = write.header_digest;
     match repository.update_refs_once(&writer, updates, commit, write.digest).await? {
-        Ok(receipt) => Ok(receipt.map_or(KeyedResult::Executed(()), KeyedResult::Repeated)),
+        Ok(None) => Ok(KeyedResult::Executed(())),
+        Ok(Some(receipt)) => {
+            Box::pin(repository.record_repetition(write)).await?;
+            Ok(KeyedResult::Repeated(receipt))
+        }
         Err((index, error)) => Err(Error::from_ref_error(&updates[index].name, &error)),
     }
 }

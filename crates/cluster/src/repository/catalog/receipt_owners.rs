@@ -69,6 +69,16 @@ pub enum FormerAttempt {
     Rejected,
 }
 
+/// What the owners of a name have stored for a request.
+#[derive(Default)]
+struct OwnerSearchResult {
+    /// The receipt with which an attempt of the request has been answered.
+    receipt: Option<Receipt>,
+    /// The newest receipt of a request with an equal field `idempotency_key` and another header.
+    field_receipt: Option<Receipt>,
+    has_rejection: bool,
+}
+
 /// Asks a voter for the receipts of a request, newest first, and whether it has the mark of a rejection.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SearchFormerOwner {
@@ -121,9 +131,9 @@ impl Repository {
         if owners.is_empty() || write.ignores_former_owners {
             return Ok(None);
         }
-        let (receipts, has_rejection) = Box::pin(repositories.search_owners(&owners, write)).await?;
+        let OwnerSearchResult { receipt, has_rejection, .. } =
+            Box::pin(repositories.search_owners(&owners, write)).await?;
         // A receipt takes precedence, because an attempt stores its rejection before it knows of a commit.
-        let receipt = receipts.into_iter().find(|receipt| receipt.header_digest == write.header_digest);
         Ok(receipt.map(FormerAttempt::Committed).or(has_rejection.then_some(FormerAttempt::Rejected)))
     }
 
@@ -254,11 +264,14 @@ impl Repositories {
                     })
                 }));
             }
-            Result::<_>::Ok(self.search_owners(&owners, write).await?.0.first().copied())
+            self.search_owners(&owners, write).await
         };
         let digest = write.get_rejection_digest();
-        let (receipt, pending) = (find_receipt().await?, PendingReceipt { name: name.clone(), digest });
-        let Some(request) = rejecting_request.filter(|_| receipt.is_none()) else { return Ok(receipt) };
+        let (result, pending) = (find_receipt().await?, PendingReceipt { name: name.clone(), digest });
+        // A later owner ignores `field_receipt`, so only the rejection prevents it from executing `write`.
+        let Some(request) = rejecting_request.filter(|_| result.receipt.is_none()) else {
+            return Ok(result.receipt.or(result.field_receipt));
+        };
         self.start_receipt_sweep(CatalogRequest { digest: Some(digest), ..request }, name)?;
         self.record_entry_as_owner(request.credential, name).await?;
         if let ReceiptState::Absent { registers_size } = self.read_receipt(&pending, &[]).await? {
@@ -270,21 +283,31 @@ impl Repositories {
         if self.resolve_name(name).await?.is_some_and(|resolution| resolution.is_valid()) {
             return Err(Error::Moved);
         }
-        find_receipt().await
+        find_receipt().await.map(|result| result.receipt.or(result.field_receipt))
     }
 
-    /// Returns the receipts of `write` that `owners` had under the name, and whether one has a rejection of `write`.
+    /// Ignores the receipts that `owners` have stored under a later name.
     async fn search_owners(
         self: &Arc<Self>,
         owners: &[ReceiptOwner],
         write: &KeyedWrite,
-    ) -> Result<(Vec<Receipt>, bool)> {
+    ) -> Result<OwnerSearchResult> {
         let results =
             try_join_all(owners.iter().map(|owner| self.search_owner(&owner.repository, write))).await?;
-        let receipts = owners.iter().zip(&results).flat_map(|(owner, (receipts, _))| {
-            receipts.iter().filter(|receipt| receipt.naming_count <= owner.naming_count)
-        });
-        Ok((receipts.copied().collect(), results.iter().any(|(_, has_rejection)| *has_rejection)))
+        let mut result = OwnerSearchResult::default();
+        for (owner, (receipts, has_mark)) in owners.iter().zip(results) {
+            result.has_rejection |= has_mark;
+            for receipt in receipts.into_iter().filter(|receipt| receipt.naming_count <= owner.naming_count) {
+                // A mark beside the receipt is that of `Repository::record_repetition`, or of a rejection that has found it.
+                if has_mark || write.header_digest.is_none_or(|digest| receipt.header_digest == Some(digest))
+                {
+                    result.receipt.get_or_insert(receipt);
+                } else {
+                    result.field_receipt.get_or_insert(receipt);
+                }
+            }
+        }
+        Ok(result)
     }
 
     /// Returns the receipts of `write` in `repository`, and whether that has a rejection of `write`.
