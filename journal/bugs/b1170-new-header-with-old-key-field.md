@@ -6,5 +6,5 @@
 - **Cause:** The header made the request search the earlier owners, but its only digest was that of the field.
 - **Fix:** The receipt also has the digest of the header, and a rejection stores a mark for both. A later repository accepts only a receipt or a mark with the request's header. Within one repository, and for a result while the name is free, the field decides.
 - **Rejected option:** The digest of the header alone would let a client with a new header for each attempt commit twice in one repository.
-- **Cost:** 17 bytes in the receipt of such a request, and a second mark for its rejection. The duplicate of a rejected request marks its field in the later repository too, so a request with that field and a new header is then rejected there.
+- **Cost:** 17 bytes in the receipt of such a request, and a second mark for its rejection. The duplicate of a rejected request marks its field in the later repository too, so a request with that field and a new header is then rejected there ([B1201](b1201-rejected-duplicate-blocks-key-field.md)).
 - **Tests:** `former_owners::later_repository_executes_an_equal_key_field_with_a_new_header`.
