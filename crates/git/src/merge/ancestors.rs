@@ -10,7 +10,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::budget::{COST_PER_ITEM, MAX_LANDING_COST};
 use super::objects::NewObjects;
-use super::patch_hashes::{ChangedPaths, LineSearch, MAX_INDEXED_ENTRY_COUNT, has_common_hash};
+use super::patch_hashes::{
+    ChangedPaths, LineSearch, MAX_INDEXED_ENTRY_COUNT, MAX_REFINED_ENTRY_COUNT, TRUNCATION_KEY,
+    has_common_hash,
+};
 use crate::error::check_limit;
 use crate::object::Commit;
 use crate::{BYTES_PER_OID, CommitGraph, ObjectKind, OidMap, OidSet, Result};
@@ -82,6 +85,13 @@ fn list_changed_paths(objects: &NewObjects<'_>, commit: &CommitSummary) -> Resul
     .map(Some)
 }
 
+/// Returns the low 32 bits of each of `keys`, sorted.
+fn shorten_keys(keys: &[u64]) -> Box<[u32]> {
+    let mut keys = Box::from_iter(keys.iter().map(|key| *key as u32));
+    keys.sort_unstable();
+    keys
+}
+
 #[derive(Default)]
 struct CommitSet {
     /// For each commit, the oldest generation that has commits of the branch that it does not reach. It is 0 if the cache
@@ -93,6 +103,10 @@ struct CommitSet {
     copies_by_source: OidMap<SmallVec<[ObjectId; 1]>>,
     /// Computed on demand.
     line_hashes: OidMap<Box<[u32]>>,
+    /// The commits with a [`TRUNCATION_KEY`].
+    truncated_oids: OidSet,
+    /// Their keys for [`MAX_REFINED_ENTRY_COUNT`] entries, computed on demand.
+    refined_keys: OidMap<Box<[u32]>>,
     memory_size: usize,
 }
 
@@ -104,6 +118,7 @@ impl CommitSet {
         BYTES_PER_COMMIT
             + keys.iter().chain([&commit.fingerprint]).map(estimate_key_size).sum::<usize>()
             + 2 * BYTES_PER_OID * commit.landed_sources.len()
+            + BYTES_PER_OID * usize::from(keys.contains(&TRUNCATION_KEY))
     }
 
     fn insert_commit(&mut self, commit: &CommitSummary, keys: &[u64], generation: u64) {
@@ -114,6 +129,7 @@ impl CommitSet {
                 .chain(has_fingerprint.then_some(&commit.fingerprint))
                 .for_each(|key| self.indexes_by_key.entry(*key).or_default().push(self.oids.len() as u32));
             self.oids.push(commit.oid);
+            self.truncated_oids.extend(keys.contains(&TRUNCATION_KEY).then_some(commit.oid));
             for &source in &commit.landed_sources {
                 self.copies_by_source.entry(source).or_default().push(commit.oid);
             }
@@ -267,6 +283,42 @@ impl<'a> Ancestors<'a> {
         Ok(oids)
     }
 
+    /// Like [`Self::list_commits_by_keys`] for the `keys` of paths, without the commits that match only because one of
+    /// their directories counts as replaced in the index.
+    pub fn list_commits_by_paths(&mut self, objects: &NewObjects<'_>, keys: &[u64]) -> Result<Vec<ObjectId>> {
+        let (short_keys, mut oids) = (shorten_keys(keys), Vec::new());
+        for oid in self.list_commits_by_keys(objects, keys)? {
+            if self.list_sets().iter().any(|set| set.truncated_oids.contains(&oid)) {
+                let refined_keys = self.load_refined_keys(objects, oid)?;
+                objects.budget.charge_cost(COST_PER_HASH * short_keys.len().min(refined_keys.len()))?;
+                if !has_common_hash(&short_keys, refined_keys) {
+                    continue;
+                }
+            }
+            oids.push(oid);
+        }
+        Ok(oids)
+    }
+
+    /// `oid` has a parent.
+    fn load_refined_keys(&mut self, objects: &NewObjects<'_>, oid: ObjectId) -> Result<&[u32]> {
+        let CommitSet { refined_keys, memory_size, .. } = &mut self.cache.newer;
+        let entry = match refined_keys.entry(oid) {
+            Entry::Occupied(entry) => return Ok(entry.into_mut()),
+            Entry::Vacant(entry) => entry,
+        };
+        let (initial_cost, commit) = (objects.budget.get_cost(), load_summary(objects, oid)?);
+        let trees = [objects.find_root_tree(&commit.parents[0])?, commit.tree];
+        let keys = shorten_keys(
+            &ChangedPaths::compare_trees(objects, trees, MAX_REFINED_ENTRY_COUNT)?.list_index_keys(),
+        );
+        let size = 2 * BYTES_PER_OID + size_of_val(&keys[..]);
+        objects.reader.charge_bytes(size)?;
+        *memory_size += size;
+        objects.budget.record_cached_work(initial_cost);
+        Ok(entry.insert(keys))
+    }
+
     /// Like [`Self::list_commits_by_keys`], for the commits that may share an edit with `paths`.
     pub fn list_similar_commits(
         &mut self,
@@ -274,7 +326,7 @@ impl<'a> Ancestors<'a> {
         paths: &ChangedPaths,
         search: LineSearch,
     ) -> Result<Vec<ObjectId>> {
-        let candidates = self.list_commits_by_keys(objects, &Vec::from_iter(paths.iterate_search_keys()))?;
+        let candidates = self.list_commits_by_paths(objects, &Vec::from_iter(paths.iterate_search_keys()))?;
         if candidates.is_empty() {
             return Ok(candidates);
         }

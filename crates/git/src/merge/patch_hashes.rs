@@ -13,7 +13,11 @@ use crate::object::TreeDiff;
 
 /// Bounds the memory of a commit in the index.
 pub(super) const MAX_INDEXED_ENTRY_COUNT: usize = 32;
+/// Bounds the memory of the keys that are computed on demand for a commit with more entries.
+pub(super) const MAX_REFINED_ENTRY_COUNT: usize = 1024;
 pub(super) const MAX_SEARCHED_ENTRY_COUNT: usize = 4096;
+/// The index key of each patch in which a changed directory counts as replaced.
+pub(super) const TRUNCATION_KEY: u64 = 1;
 const MAX_COMPARISON_COST: u64 = 64 << 20;
 /// The files beyond this limit have no line hashes in the index.
 const MAX_LINE_HASH_COUNT: usize = 1024;
@@ -89,7 +93,9 @@ impl ChangedPaths {
 
     /// Returns the keys under which an index stores the patch.
     pub fn list_index_keys(&self) -> Vec<u64> {
-        self.others.iter().map(|(hash, _)| *hash).chain(self.directories.iter().map(|hash| !hash)).collect()
+        let is_truncated = self.others.iter().any(|(_, versions)| *versions == [None; 2]);
+        let keys = self.others.iter().map(|(hash, _)| *hash).chain(self.directories.iter().map(|hash| !hash));
+        keys.chain(is_truncated.then_some(TRUNCATION_KEY)).collect()
     }
 
     /// Iterates over the keys of all patches that may change one of the same files.

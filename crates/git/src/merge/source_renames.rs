@@ -138,7 +138,7 @@ impl BatchBuilder<'_> {
     ) -> Result<BTreeSet<OwnedPath>> {
         let paths = ChangedPaths::compare_trees(&self.objects, step.patch, MAX_SEARCHED_ENTRY_COUNT)?;
         let mut removed_paths = BTreeSet::new();
-        for oid in self.ancestors.list_commits_by_keys(&self.objects, &paths.list_removal_keys())? {
+        for oid in self.ancestors.list_commits_by_paths(&self.objects, &paths.list_removal_keys())? {
             if self.is_candidate(history, step.commit, oid)? {
                 let (objects, earlier_patch) = (&self.objects, self.load_patch(oid)?);
                 visit_shared_edits(
