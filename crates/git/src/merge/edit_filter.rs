@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::budget::COST_PER_ITEM;
 use super::changed_regions::list_changed_regions;
+use super::edit_summaries::{EditSummary, hash_lines};
 use super::landed::test_edit;
 use super::lines::{COST_PER_LINE, compute_hunks, load_text, split_lines};
 use super::objects::NewObjects;
@@ -30,29 +31,51 @@ struct LinePair {
     is_suffix: bool,
 }
 
-/// Has the new pairs of each edit that it has seen.
+/// An edit of the branch, whose new version a filter tests.
+#[derive(Clone, Copy)]
+pub(super) struct BranchEdit<'a> {
+    pub versions: [Version; 2],
+    pub summary: Option<&'a EditSummary>,
+}
+
+impl<'a> BranchEdit<'a> {
+    /// Returns the summary if the old version is the blob `oid`.
+    fn get_summary_from(&self, oid: ObjectId) -> Option<&'a EditSummary> {
+        self.summary.filter(|_| self.versions[0].is_some_and(|(_, old)| old == oid))
+    }
+}
+
+/// Has the new pairs of each edit that it has seen, and the last blob that has lacked one, with the hash of that pair.
 #[derive(Default)]
-pub(super) struct EditFilter(HashMap<[ObjectId; 2], Vec<LinePair>>);
+pub(super) struct EditFilter(HashMap<[ObjectId; 2], NewPairs>);
+
+type NewPairs = (Vec<LinePair>, Option<(ObjectId, u32)>);
 
 impl EditFilter {
-    /// Returns false if no merge of `edit` can result in `version`, and `None` if the filter does not apply to them.
+    /// Returns false if no merge of `edit` can result in the new version of `change`, and `None` if the filter does not apply to them.
     pub fn has_new_pairs(
         &mut self,
         objects: &NewObjects<'_>,
-        version: Version,
+        change: BranchEdit<'_>,
         [old, new]: [Version; 2],
     ) -> Result<Option<bool>> {
         let [Some((_, old)), Some((_, new)), Some((_, oid))] =
-            [old, new, version].map(|version| version.filter(is_regular_file))
+            [old, new, change.versions[1]].map(|version| version.filter(is_regular_file))
         else {
             return Ok(None);
         };
-        let pairs = match self.0.entry([old, new]) {
+        let (pairs, last_mismatch) = match self.0.entry([old, new]) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(list_new_pairs(objects, [old, new])?),
+            Entry::Vacant(entry) => entry.insert((list_new_pairs(objects, [old, new])?, None)),
         };
         if pairs.is_empty() {
             return Ok(None);
+        }
+        if let Some((last_oid, hash)) = last_mismatch
+            && change.get_summary_from(*last_oid).is_some_and(|summary| !summary.may_add_lines(*hash))
+        {
+            *last_oid = oid;
+            return Ok(Some(false));
         }
         let Some(text) = load_text(objects, &oid)? else { return Ok(None) };
         let new_text = objects.load_data(&new, ObjectKind::Blob)?;
@@ -65,6 +88,7 @@ impl EditFilter {
                 _ => memchr::memmem::find(&text, lines).is_some(),
             };
             if !has_pair {
+                *last_mismatch = Some((oid, hash_lines(lines)));
                 return Ok(Some(false));
             }
         }
@@ -76,6 +100,9 @@ impl EditFilter {
 struct HunkContext {
     first_line: Range<usize>,
     last_line: Range<usize>,
+    line_hashes: [u32; 2],
+    /// The last blob that has had the context, and its offset there.
+    last_match: Option<(ObjectId, usize)>,
 }
 
 /// Has the context of each edit that it has seen. Unlike [`EditFilter`], it distinguishes equal hunks by their positions.
@@ -83,15 +110,16 @@ struct HunkContext {
 pub(super) struct ContextFilter(HashMap<[ObjectId; 2], Option<HunkContext>>);
 
 impl ContextFilter {
-    /// Returns true if `version` lacks the first hunk of `edit`, because it has the old lines between the same unique lines.
+    /// Returns true if the new version of `change` lacks the first hunk of `edit`, because it has the old lines between
+    /// the same unique lines.
     pub fn has_old_context(
         &mut self,
         objects: &NewObjects<'_>,
-        version: Version,
+        change: BranchEdit<'_>,
         [old, new]: [Version; 2],
     ) -> Result<bool> {
         let [Some((_, old)), Some((_, new)), Some((_, oid))] =
-            [old, new, version].map(|version| version.filter(is_regular_file))
+            [old, new, change.versions[1]].map(|version| version.filter(is_regular_file))
         else {
             return Ok(false);
         };
@@ -99,16 +127,31 @@ impl ContextFilter {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(find_hunk_context(objects, [old, new])?),
         };
-        let Some(HunkContext { first_line, last_line }) = context else { return Ok(false) };
+        let Some(HunkContext { first_line, last_line, line_hashes, last_match }) = context else {
+            return Ok(false);
+        };
+        if let Some((last_oid, offset)) = *last_match
+            && let Some(summary) = change.get_summary_from(last_oid)
+            && !line_hashes.iter().any(|hash| summary.may_add_lines(*hash))
+            && let Some(offset) =
+                summary.map_range(objects, offset..offset + last_line.end - first_line.start)?
+        {
+            *last_match = Some((oid, offset));
+            return Ok(true);
+        }
         let Some(text) = load_text(objects, &oid)? else { return Ok(false) };
         let old_text = objects.load_data(&old, ObjectKind::Blob)?;
         objects.budget.charge_cost(3 * text.len())?;
-        let count_matches = |range: Range<usize>| {
+        let find_only_match = |range: Range<usize>| {
             let offsets = memchr::memmem::find_iter(&text, &old_text[range]);
-            offsets.filter(|offset| *offset == 0 || text[offset - 1] == b'\n').take(2).count()
+            let mut offsets = offsets.filter(|offset| *offset == 0 || text[offset - 1] == b'\n');
+            offsets.next().filter(|_| offsets.next().is_none())
         };
-        let ranges = [first_line.start..last_line.end, first_line.clone(), last_line.clone()];
-        Ok(ranges.into_iter().all(|range| count_matches(range) == 1))
+        let offset = find_only_match(first_line.start..last_line.end).filter(|_| {
+            [first_line, last_line].iter().all(|line| find_only_match((*line).clone()).is_some())
+        });
+        *last_match = offset.map(|offset| (oid, offset));
+        Ok(offset.is_some())
     }
 }
 
@@ -130,7 +173,12 @@ fn find_hunk_context(objects: &NewObjects<'_>, [old, new]: [ObjectId; 2]) -> Res
         if counts_by_line[line] != [1, 1] || !line.ends_with(b"\n") {
             continue;
         } else if index >= equal_count {
-            return Ok(first_line.map(|first_line| HunkContext { first_line, last_line: range }));
+            return Ok(first_line.map(|first_line: Range<usize>| HunkContext {
+                line_hashes: [&old[first_line.clone()], line].map(hash_lines),
+                first_line,
+                last_line: range,
+                last_match: None,
+            }));
         }
         first_line = Some(range);
     }
@@ -149,7 +197,7 @@ impl LineFilter {
     pub fn adds_conflicting_edit(
         &mut self,
         objects: &NewObjects<'_>,
-        change: [Version; 2],
+        BranchEdit { versions: change, summary }: BranchEdit<'_>,
         edit: [Version; 2],
     ) -> Result<bool> {
         let [Some(change_oids), Some(edit_oids)] = [change, edit].map(|versions| {
@@ -162,6 +210,15 @@ impl LineFilter {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(list_distinct_lines(objects, edit_oids)?),
         };
+        if let Some(summary) = summary {
+            let [removed_line, added_line] = distinct_lines.each_ref().map(|lines| lines.first());
+            objects.budget.charge_cost(removed_line.into_iter().chain(added_line).map(Vec::len).sum())?;
+            if removed_line.is_some_and(|line| !summary.may_remove_line(hash_lines(line)))
+                || added_line.is_some_and(|line| !summary.may_add_lines(hash_lines(line)))
+            {
+                return Ok(false);
+            }
+        }
         if distinct_lines.iter().all(Vec::is_empty) {
             return Ok(false);
         } else if distinct_lines[1].is_empty() {
@@ -289,7 +346,7 @@ fn iterate_pairs(text: &[u8]) -> impl Iterator<Item = (LinePair, u64)> {
 
 /// Lists up to [`MAX_PAIR_COUNT`] pairs of the blob `new` that the blob `old` lacks.
 fn list_new_pairs(objects: &NewObjects<'_>, [old, new]: [ObjectId; 2]) -> Result<Vec<LinePair>> {
-    objects.budget.charge_memory(2 * BYTES_PER_OID + MAX_PAIR_COUNT * size_of::<LinePair>())?;
+    objects.budget.charge_memory(3 * BYTES_PER_OID + MAX_PAIR_COUNT * size_of::<LinePair>())?;
     let (Some(old), Some(new)) = (load_text(objects, &old)?, load_text(objects, &new)?) else {
         return Ok(Vec::new());
     };

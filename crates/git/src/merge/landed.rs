@@ -11,7 +11,8 @@ use refquorum_types::ObjectId;
 use super::ancestors::{CommitSummary, MAX_RECORDED_COMMIT_COUNT, load_summary};
 use super::budget::COST_PER_ITEM;
 use super::conflicts::Conflicts;
-use super::edit_filter::{ContextFilter, EditFilter, LineFilter, UndoFilter};
+use super::edit_filter::{BranchEdit, ContextFilter, EditFilter, LineFilter, UndoFilter};
+use super::edit_summaries::EditSummaryCache;
 use super::lines::{is_mergeable, load_text, merge_blobs, merge_lines};
 use super::objects::NewObjects;
 use super::patch_hashes::{ChangedPaths, LineSearch, MAX_INDEXED_ENTRY_COUNT, MAX_SEARCHED_ENTRY_COUNT};
@@ -38,8 +39,9 @@ pub(super) struct SourceHistory {
     pub rebased_patches: OidMap<Patch>,
     /// For a commit with one parent, its nearest ancestor that is a merge commit or belongs to the branch.
     fork_points: OidMap<ObjectId>,
-    /// A fork point, and the stored commits of the branch that it does not reach.
-    last_range: Option<(ObjectId, OidSet)>,
+    /// A fork point, and the stored commits of the branch that it does not reach, with their topological indexes.
+    last_range: Option<(ObjectId, OidMap<u32>)>,
+    edit_summaries: EditSummaryCache,
     /// Their memory stays charged.
     rename_searches: HashMap<Patch, RenameSearch>,
 }
@@ -179,12 +181,12 @@ impl BatchBuilder<'_> {
             Some((start, range)) if *start == fork_point => range,
             other => {
                 let range = self.ancestors.list_stored_range(&self.objects, fork_point)?;
-                &mut other.insert((fork_point, OidSet::from_iter(range))).1
+                &mut other.insert((fork_point, OidMap::from_iter(range.into_iter().zip(0..)))).1
             }
         };
         let is_known = match self.ancestors.is_added(&oid) {
             true => self.ancestors.is_ancestor(&self.objects, &oid, &commit)?,
-            false => !range.contains(&oid),
+            false => !range.contains_key(&oid),
         };
         let original = history.originals.get(&oid);
         Ok(!is_known
@@ -228,12 +230,20 @@ impl BatchBuilder<'_> {
         let (mut similar_commits, mut filter, mut compared_oids) =
             (Vec::new(), EditFilter::default(), OidSet::default());
         let (memory_size, mut has_partial_edit) = (self.objects.budget.get_memory_size(), false);
+        let initial_cache_size = history.edit_summaries.memory_size;
         let (mut context_filter, mut line_filter) = (ContextFilter::default(), LineFilter::default());
         for search in [LineSearch::Unique, LineSearch::Exhaustive] {
+            let (mut oids, initial_count) = (Vec::new(), similar_commits.len());
             for oid in self.ancestors.list_similar_commits(&self.objects, &paths, search)? {
-                if !compared_oids.insert(oid) || !self.is_candidate(history, commit, oid)? {
-                    continue;
+                if compared_oids.insert(oid) && self.is_candidate(history, commit, oid)? {
+                    oids.push(oid);
                 }
+            }
+            // A filter derives its result for a version from that for the previous one.
+            if let Some((_, indexes)) = &history.last_range {
+                oids.sort_by_cached_key(|oid| *indexes.get(oid).unwrap_or(&u32::MAX));
+            }
+            for oid in oids {
                 let (objects, earlier_patch, mut is_similar) = (&self.objects, self.load_patch(oid)?, false);
                 let parents = load_summary(objects, oid)?.parents;
                 visit_shared_edits(objects, earlier_patch, (patch, &paths), &mut |path, [earlier, edit]| {
@@ -253,17 +263,21 @@ impl BatchBuilder<'_> {
                         is_similar = true;
                         return Ok(());
                     }
-                    let has_pairs = filter.has_new_pairs(objects, earlier[1], edit)?;
+                    let summary = history.edit_summaries.load_summary(objects, earlier)?;
+                    let branch_edit = BranchEdit { versions: earlier, summary };
+                    let has_pairs = filter.has_new_pairs(objects, branch_edit, edit)?;
                     is_similar = has_pairs != Some(false);
-                    if is_similar && context_filter.has_old_context(objects, earlier[1], edit)? {
+                    if is_similar && context_filter.has_old_context(objects, branch_edit, edit)? {
                         is_similar = false;
                         has_partial_edit |= has_pairs == Some(true);
                         return Ok(());
                     }
                     let may_apply = std::mem::replace(&mut is_similar, true);
-                    for change in changes {
+                    for versions in changes {
+                        let change =
+                            BranchEdit { versions, summary: summary.filter(|_| versions == earlier) };
                         is_similar = is_similar
-                            && (may_apply && adds_edit(objects, change, edit)?
+                            && (may_apply && adds_edit(objects, versions, edit)?
                                 || line_filter.adds_conflicting_edit(objects, change, edit)?);
                     }
                     has_partial_edit = has_partial_edit
@@ -274,12 +288,15 @@ impl BatchBuilder<'_> {
                 })?;
                 similar_commits.extend(is_similar.then_some((oid, earlier_patch)));
             }
+            similar_commits[initial_count..].sort_unstable();
             // A later commit may have completed such an edit with lines that the file has elsewhere.
             if !has_partial_edit {
                 break;
             }
         }
-        self.objects.budget.restore_memory_size(memory_size);
+        self.objects
+            .budget
+            .restore_memory_size(memory_size + history.edit_summaries.memory_size - initial_cache_size);
         Ok(similar_commits)
     }
 

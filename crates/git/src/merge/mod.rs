@@ -7,6 +7,7 @@ mod budget;
 mod changed_regions;
 mod conflicts;
 mod edit_filter;
+mod edit_summaries;
 mod landed;
 mod lines;
 mod objects;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use refquorum_types::ObjectId;
 
 use super::conflicts::Conflicts;
-use super::edit_filter::LineFilter;
+use super::edit_filter::{BranchEdit, LineFilter};
 use super::landed::{Patch, SourceHistory, adds_edit, may_be_rename, test_edit};
 use super::objects::NewObjects;
 use super::patch_hashes::{ChangedPaths, MAX_SEARCHED_ENTRY_COUNT};
@@ -69,9 +69,10 @@ impl RepetitionCheck {
                         other_paths[side].insert(other_path, (checked_path.to_vec(), edit));
                     }
                 }
+                let change = BranchEdit { versions: earlier, summary: None };
                 if earlier[0] != earlier[1]
                     && (adds_edit(objects, earlier, edit)?
-                        || self.line_filter.adds_conflicting_edit(objects, earlier, edit)?)
+                        || self.line_filter.adds_conflicting_edit(objects, change, edit)?)
                 {
                     self.check_result(objects, checked_path, edit)?;
                     if !self.shared_edits.contains_key(checked_path) {

@@ -294,3 +294,46 @@ fn takes_no_empty_commit_for_the_copy_of_a_revert() {
     let source = commit_texts(&repository, base, "file", &[&edited_text, &text]);
     assert_conflict(land_change(&repository, tip, source, Rebase));
 }
+
+/// B1120, B1121 and B1122: the earlier commits of the source make the filters use the summaries of the branch's edits.
+#[test]
+fn rejects_an_undone_edit_among_wide_commits_after_other_commits_of_the_source() {
+    let repository = Repository::new(SHA1);
+    let paths = Vec::from_iter((0..35).map(|index| format!("{index}")));
+    for has_distinct_values in [false, true] {
+        let build_text = |indexes: &[usize]| {
+            String::from_iter((0..100).map(|index| {
+                let value = match (indexes.contains(&index), has_distinct_values) {
+                    (false, _) => "old".into(),
+                    (true, false) => "a longer value".into(),
+                    (true, true) => format!("value {index}"),
+                };
+                format!("[{index}]\nstate = new\n{value}\npeer = true\n")
+            }))
+        };
+        let base = repository.commit_files(None, &[("file", &build_text(&[]))]).0;
+        let branch_states = [&[1][..], &[1, 90], &[1, 9, 90], &[1, 9, 50, 90], &[9, 50, 90], &[9, 90]];
+        let tip = branch_states.iter().fold(base, |parent, indexes| {
+            let (text, counter) = (build_text(indexes), parent.to_string());
+            let files = paths.iter().map(|path| (path.as_str(), counter.as_str()));
+            repository.commit_files(Some(parent), &Vec::from_iter(files.chain([("file", text.as_str())]))).0
+        });
+        let parent = commit_texts(&repository, base, "file", &[&build_text(&[20]), &build_text(&[20, 70])]);
+        for method in [Rebase, Squash, Merge] {
+            let [repeated, other] = [50, 51].map(|index| {
+                let source = commit_edits(
+                    &repository,
+                    parent,
+                    "Edit",
+                    &[("file", Some(&build_text(&[20, 70, index])))],
+                );
+                land_change(&repository, tip, source, method)
+            });
+            assert_conflict(repeated);
+            assert_eq!(
+                read_file(&repository, other.unwrap(), "file").unwrap(),
+                build_text(&[9, 20, 51, 70, 90])
+            );
+        }
+    }
+}

@@ -333,3 +333,76 @@ fn squashes_many_commits_of_a_large_file_that_the_branch_has_changed() {
         assert_eq!(read_file(&repository, oid, "file").unwrap(), lines.concat());
     }
 }
+
+/// Checks that each method lands `source` on `tip` with the tree `expected`.
+fn check_all_methods(repository: &Repository, [tip, source]: [ObjectId; 2], (_, expected): Entry) {
+    for method in [Rebase, Squash, LandingMethod::Merge] {
+        assert_eq!(read_tree(repository, &land_change(repository, tip, source, method).unwrap()), expected);
+    }
+}
+
+/// `store_root` gets the number of commits that the branch and the source have made, up to `commit_counts`.
+fn check_linear_sides(
+    repository: &Repository,
+    commit_counts: [usize; 2],
+    store_root: impl Fn([usize; 2]) -> Entry,
+) {
+    let base = store_commit(repository, store_root([0; 2]), &[], "Base");
+    let commits = [0, 1].map(|side| {
+        (1..=commit_counts[side]).fold(base, |parent, count| {
+            let root = store_root([[count, 0], [0, count]][side]);
+            store_commit(repository, root, &[parent], &format!("{side}.{count}"))
+        })
+    });
+    check_all_methods(repository, commits, store_root(commit_counts));
+}
+
+/// B1122
+#[test]
+fn lands_across_wide_commits_of_other_files_in_a_large_directory() {
+    let repository = Repository::new(SHA1);
+    let files = ["0", "1"].map(|text| store_file(&repository, text));
+    check_linear_sides(&repository, [300, 50], |[branch_count, source_count]| {
+        let entries = (0..500).map(|index| {
+            let version = if index < 35 { branch_count % 2 } else { usize::from(index < 35 + source_count) };
+            (format!("{index:0200}"), files[version])
+        });
+        store_directory(&repository, [("directory".into(), store_directory(&repository, entries))])
+    });
+}
+
+/// B1121
+#[test]
+fn lands_across_wide_commits_of_the_same_large_file() {
+    let repository = Repository::new(SHA1);
+    let padding = "x".repeat(400);
+    check_linear_sides(&repository, [150, 40], |[branch_count, source_count]| {
+        let lines = (0..500).map(|index| {
+            let is_changed = index < branch_count || (300..300 + source_count).contains(&index);
+            format!("{index} {is_changed} {padding}\n")
+        });
+        let (large_file, small_file) = (
+            store_file(&repository, &String::from_iter(lines)),
+            store_file(&repository, &branch_count.to_string()),
+        );
+        let entries = (0..35).map(|index| (format!("{index}"), small_file));
+        store_directory(&repository, entries.chain([("lock".into(), large_file)]))
+    });
+}
+
+/// B1120
+#[test]
+fn lands_across_equal_edits_of_other_records() {
+    let repository = Repository::new(SHA1);
+    let padding = "x".repeat(400);
+    check_linear_sides(&repository, [150, 40], |[branch_count, source_count]| {
+        let records = (0..500).map(|index| {
+            let is_changed = index < branch_count || (300..300 + source_count).contains(&index);
+            format!("[{index}] {padding}\nstate = new\ndev = {is_changed}\npeer = true\n")
+        });
+        store_directory(
+            &repository,
+            [("records".into(), store_file(&repository, &String::from_iter(records)))],
+        )
+    });
+}
