@@ -161,10 +161,7 @@ fn find_hunk_context(objects: &NewObjects<'_>, [old, new]: [ObjectId; 2]) -> Res
         return Ok(None);
     };
     objects.budget.charge_cost(COST_PER_LINE * (split_lines(&old).count() + split_lines(&new).count()))?;
-    let mut counts_by_line = HashMap::<&[u8], [u32; 2]>::default();
-    for (side, text) in [&old, &new].into_iter().enumerate() {
-        split_lines(text).for_each(|line| counts_by_line.entry(line).or_default()[side] += 1);
-    }
+    let counts_by_line = count_lines([&old, &new]);
     let equal_count = split_lines(&old).zip(split_lines(&new)).take_while(|(old, new)| old == new).count();
     let (mut first_line, mut offset) = (None, 0);
     for (index, line) in split_lines(&old).enumerate() {
@@ -193,7 +190,8 @@ type DistinctLines = [Vec<Vec<u8>>; 2];
 pub(super) struct LineFilter(HashMap<[ObjectId; 2], DistinctLines>);
 
 impl LineFilter {
-    /// Returns whether `change` adds and removes the distinct lines of `edit`, and its result conflicts with `edit`.
+    /// Returns whether `change` adds and removes the distinct lines of `edit`, the first of them at the same position, and
+    /// its result conflicts with `edit`.
     pub fn adds_conflicting_edit(
         &mut self,
         objects: &NewObjects<'_>,
@@ -241,8 +239,62 @@ impl LineFilter {
                 }
             }
         }
-        Ok(test_edit(objects, change[1], edit)?.is_none())
+        let side = usize::from(!distinct_lines[1].is_empty());
+        Ok(has_equal_position(objects, [edit_oids[side], change_oids[side]], &distinct_lines[side][0])?
+            && test_edit(objects, change[1], edit)?.is_none())
     }
+}
+
+/// Returns whether `version` has the distinct lines that `edit` adds, and none that it removes. `edit` has some.
+pub(super) fn has_distinct_lines(
+    objects: &NewObjects<'_>,
+    version: Version,
+    [old, new]: [Version; 2],
+) -> Result<bool> {
+    let [Some((_, old)), Some((_, new)), Some((_, oid))] =
+        [old, new, version].map(|version| version.filter(is_regular_file))
+    else {
+        return Ok(false);
+    };
+    let Some(text) = load_text(objects, &oid)? else { return Ok(false) };
+    let memory_size = objects.budget.get_memory_size();
+    let [removed_lines, added_lines] = list_distinct_lines(objects, [old, new])?;
+    objects.budget.charge_cost(text.len() * (removed_lines.len() + added_lines.len()))?;
+    objects.budget.restore_memory_size(memory_size);
+    Ok(added_lines.iter().all(|line| contains_line(&text, line))
+        && !removed_lines.iter().any(|line| contains_line(&text, line)))
+}
+
+/// Returns whether the first `line` of the first blob and some `line` of the second one follow the same anchor, which is
+/// the nearest other line that each blob has once.
+fn has_equal_position(objects: &NewObjects<'_>, [left, right]: [ObjectId; 2], line: &[u8]) -> Result<bool> {
+    let (Some(left), Some(right)) = (load_text(objects, &left)?, load_text(objects, &right)?) else {
+        return Ok(false);
+    };
+    objects
+        .budget
+        .charge_cost(2 * COST_PER_LINE * (split_lines(&left).count() + split_lines(&right).count()))?;
+    let counts_by_line = count_lines([&left, &right]);
+    let [left_anchors, right_anchors] = [&left, &right].map(|text| {
+        let (mut anchor, mut anchors) = (None, Vec::new());
+        for other_line in split_lines(text) {
+            if other_line == line {
+                anchors.push(anchor);
+            } else if counts_by_line[other_line] == [1, 1] {
+                anchor = Some(other_line);
+            }
+        }
+        anchors
+    });
+    Ok(left_anchors.first().is_some_and(|anchor| right_anchors.contains(anchor)))
+}
+
+fn count_lines(texts: [&[u8]; 2]) -> HashMap<&[u8], [u32; 2]> {
+    let mut counts_by_line = HashMap::<&[u8], [u32; 2]>::default();
+    for (side, text) in texts.into_iter().enumerate() {
+        split_lines(text).for_each(|line| counts_by_line.entry(line).or_default()[side] += 1);
+    }
+    counts_by_line
 }
 
 /// Only the last line of a text can lack a newline.

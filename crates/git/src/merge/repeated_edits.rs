@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use refquorum_types::ObjectId;
 
 use super::conflicts::Conflicts;
-use super::edit_filter::{BranchEdit, LineFilter};
+use super::edit_filter::{BranchEdit, LineFilter, has_distinct_lines};
 use super::landed::{Patch, SourceHistory, adds_edit, may_be_rename, test_edit};
 use super::objects::NewObjects;
 use super::patch_hashes::{ChangedPaths, MAX_SEARCHED_ENTRY_COUNT};
@@ -70,14 +70,16 @@ impl RepetitionCheck {
                     }
                 }
                 let change = BranchEdit { versions: earlier, summary: None };
-                if earlier[0] != earlier[1]
-                    && (adds_edit(objects, earlier, edit)?
-                        || self.line_filter.adds_conflicting_edit(objects, change, edit)?)
+                let is_exact = earlier[0] != earlier[1] && adds_edit(objects, earlier, edit)?;
+                if is_exact
+                    || earlier[0] != earlier[1]
+                        && self.line_filter.adds_conflicting_edit(objects, change, edit)?
                 {
-                    self.check_result(objects, checked_path, edit)?;
-                    if !self.shared_edits.contains_key(checked_path) {
+                    self.check_result(objects, checked_path, edit, is_exact)?;
+                    if self.shared_edits.get(checked_path).is_none_or(|edits| is_exact && !edits[0].is_exact)
+                    {
                         charge_path(objects, checked_path)?;
-                        let shared_edit = SharedEdit { edit, branch_version: earlier[1] };
+                        let shared_edit = SharedEdit { edit, branch_version: earlier[1], is_exact };
                         self.shared_edits.insert(checked_path.to_vec(), vec![shared_edit]);
                     }
                 }
@@ -90,7 +92,13 @@ impl RepetitionCheck {
     }
 
     /// Adds a conflict if the result adds `edit`, which the branch has made before, and the tip lacks it.
-    fn check_result(&mut self, objects: &NewObjects<'_>, path: &Path, edit: [Version; 2]) -> Result<()> {
+    fn check_result(
+        &mut self,
+        objects: &NewObjects<'_>,
+        path: &Path,
+        edit: [Version; 2],
+        is_exact: bool,
+    ) -> Result<()> {
         let find_file = |tree, path: &Path| {
             find_version(objects, tree, path).map(|version| version.filter(|(mode, _)| !mode.is_tree()))
         };
@@ -105,6 +113,7 @@ impl RepetitionCheck {
         if versions[0] != versions[1]
             && adds_edit(objects, versions, edit)?
             && test_edit(objects, find_file(self.tip_tree, &path)?, edit)? != Some(true)
+            && (is_exact || !has_distinct_lines(objects, find_file(self.tip_tree, &path)?, edit)?)
         {
             self.conflicts.add_path(&path);
         }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use refquorum_types::ObjectId;
 
 use super::conflicts::Conflicts;
+use super::edit_filter::has_distinct_lines;
 use super::landed::test_edit;
 use super::lines::merge_blobs;
 use super::objects::NewObjects;
@@ -20,6 +21,8 @@ pub(super) struct SharedEdit {
     pub edit: [Version; 2],
     /// The file in that commit of the branch.
     pub branch_version: Version,
+    /// False if that commit only adds and removes the same distinct lines, so that no merge finds the edit in the branch.
+    pub is_exact: bool,
 }
 
 /// The shared edits of each path, oldest first.
@@ -42,7 +45,7 @@ pub(super) fn append_distinct_edits(edits: &mut SharedEdits, new_edits: SharedEd
 fn apply_shared_edit(
     objects: &mut NewObjects<'_>,
     version: Version,
-    &SharedEdit { edit: [old, new], branch_version }: &SharedEdit,
+    &SharedEdit { edit: [old, new], branch_version, .. }: &SharedEdit,
 ) -> Result<Option<Version>> {
     if version == old || version == new {
         return Ok(Some(new));
@@ -75,6 +78,12 @@ impl BatchBuilder<'_> {
                 let mut version = base_version;
                 // A removal may be one half of a rename, which the merge finds only if its base has the file.
                 for shared_edit in shared_edits.iter().filter(|shared| shared.edit[1].is_some()) {
+                    let has_lines = |tree| {
+                        has_distinct_lines(objects, find_version(objects, tree, &path)?, shared_edit.edit)
+                    };
+                    if !shared_edit.is_exact && has_lines(tip_tree)? && has_lines(source_tree)? {
+                        continue;
+                    }
                     if let Some(new_version) = apply_shared_edit(objects, version, shared_edit)? {
                         version = new_version;
                         continue;

@@ -337,3 +337,30 @@ fn rejects_an_undone_edit_among_wide_commits_after_other_commits_of_the_source()
         }
     }
 }
+
+/// B1220
+#[test]
+fn lands_a_line_of_a_new_function_that_the_branch_has_added_to_another_one() {
+    let repository = Repository::new(SHA1);
+    let build_text = |numbers: &[u32], marked_numbers: &[u32]| {
+        String::from_iter(numbers.iter().map(|number| {
+            let line = if marked_numbers.contains(number) { "    check();\n" } else { "" };
+            format!("fn t{number}() {{\n{line}    init();\n    run();\n}}\n\n")
+        }))
+    };
+    let (old, new) = ([1, 2, 3], [1, 2, 3, 9]);
+    let base = repository.commit_files(None, &[("file", &build_text(&old, &[]))]).0;
+    let source = commit_texts(&repository, base, "file", &[&build_text(&new, &[]), &build_text(&new, &[9])]);
+    // The branch marks a distant function, marks the adjacent one, or marks a distant one and reverts that.
+    for (first_numbers, last_numbers) in [(&[1][..], &[1][..]), (&[3], &[3]), (&[1], &[])] {
+        let texts = [first_numbers, last_numbers].map(|numbers| build_text(&old, numbers));
+        let tip = commit_texts(&repository, base, "file", &[&texts[0], &texts[1]]);
+        for method in [Rebase, Squash, Merge] {
+            let oid = land_change(&repository, tip, source, method).unwrap();
+            assert_eq!(
+                read_file(&repository, oid, "file").unwrap(),
+                build_text(&new, &[last_numbers, &[9]].concat())
+            );
+        }
+    }
+}
