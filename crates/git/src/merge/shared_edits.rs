@@ -11,7 +11,7 @@ use super::edit_filter::has_distinct_lines;
 use super::landed::test_edit;
 use super::lines::merge_blobs;
 use super::objects::NewObjects;
-use super::tree_edits::{Version, apply_edits, find_version, is_regular_file};
+use super::tree_edits::{Edit, Version, apply_edits, find_version, is_regular_file};
 use super::trees::merge_values;
 use super::{BatchBuilder, MergeResult};
 use crate::{ObjectKind, Result};
@@ -72,8 +72,18 @@ impl BatchBuilder<'_> {
     ) -> MergeResult<()> {
         let mut conflicts = Conflicts::default();
         self.probe_tree(|builder| {
-            let (objects, mut edits) = (&mut builder.objects, Vec::new());
+            let (objects, mut edits) = (&mut builder.objects, Vec::<Edit>::new());
             for (path, shared_edits) in shared_edits {
+                // A tree cannot have a file and a directory at one path, so it gets the one that both sides have.
+                if let Some((prefix, _)) = edits.last().filter(|(prefix, _)| path.starts_with(prefix)) {
+                    let has_file = |tree| {
+                        find_version(objects, tree, prefix)
+                            .map(|version| version.is_some_and(|(mode, _)| !mode.is_tree()))
+                    };
+                    if has_file(tip_tree)? && has_file(source_tree)? {
+                        continue;
+                    }
+                }
                 let base_version = find_version(objects, base_tree, &path)?;
                 let mut version = base_version;
                 // A removal may be one half of a rename, which the merge finds only if its base has the file.

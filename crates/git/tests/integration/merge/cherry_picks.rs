@@ -364,3 +364,23 @@ fn lands_a_line_of_a_new_function_that_the_branch_has_added_to_another_one() {
         }
     }
 }
+
+/// B1221
+#[test]
+fn merges_sides_that_have_both_added_a_directory_and_replaced_it_by_a_file() {
+    let (repository, text) = (Repository::new(SHA1), build_numbered_text());
+    let base = repository.commit_files(None, &[("other", "text")]).0;
+    let [tip, source] = ["branch", "source"].map(|name| {
+        let parent =
+            commit_file(&repository, commit_file(&repository, base, name, name), "file/nested", &text);
+        let parent = commit_edits(&repository, parent, "Remove", &[("file/nested", None)]);
+        commit_file(&repository, parent, "file", &text)
+    });
+    for method in [Squash, Merge] {
+        let oid = land_change(&repository, tip, source, method).unwrap();
+        assert_eq!(
+            read_tree(&repository, &oid),
+            read_tree(&repository, &commit_file(&repository, tip, "source", "source"))
+        );
+    }
+}
