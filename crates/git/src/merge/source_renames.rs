@@ -184,7 +184,10 @@ impl BatchBuilder<'_> {
                 }
             }
             if !step.has_landed && !edit.contains(&None) && edit[0] != edit[1] {
-                if let Some([old, new]) = step.rebased_patch {
+                // The rebase has already checked an edit at the original path.
+                if let Some([old, new]) = step.rebased_patch
+                    && (path != original_path || path != last_path)
+                {
                     let versions =
                         [find_version(objects, old, path)?, find_version(objects, new, &last_path)?];
                     if versions.iter().all(|version| version.as_ref().is_some_and(is_regular_file)) {
