@@ -121,7 +121,8 @@ impl RepetitionCheck {
     }
 }
 
-/// Returns a patch whose trees have only the files of `modifications`, which are sorted and not empty.
+/// Returns a patch whose trees have only the files of `modifications`, which are sorted and not empty. No path may
+/// be a prefix of another.
 pub(super) fn build_patch<'a>(
     objects: &mut NewObjects<'_>,
     modifications: impl Iterator<Item = (&'a Vec<Vec<u8>>, &'a [Version; 2])> + Clone,

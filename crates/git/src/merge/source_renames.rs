@@ -34,6 +34,18 @@ struct RenamedFile {
     origin_tree: ObjectId,
 }
 
+/// Adds a modification to the first of `groups` whose tree can have it: none of its paths is `path`, contains it, or is in it.
+fn insert_modification(groups: &mut Vec<Modifications>, path: OwnedPath, versions: [Version; 2]) {
+    let is_compatible = |group: &&mut Modifications| {
+        (1..path.len()).all(|length| !group.contains_key(&path[..length]))
+            && group.range::<OwnedPath, _>(&path..).next().is_none_or(|(next, _)| !next.starts_with(&path))
+    };
+    match groups.iter_mut().find(is_compatible) {
+        Some(group) => drop(group.insert(path, versions)),
+        None => groups.push(Modifications::from([(path, versions)])),
+    }
+}
+
 impl BatchBuilder<'_> {
     /// Returns a step for each of `commits` that has one parent and has not landed, and one for the landed commits before it.
     pub(super) fn list_source_steps(
@@ -82,7 +94,11 @@ impl BatchBuilder<'_> {
         let object_count = self.objects.count_objects();
         // A later step may change the lines of an edit, so that `result` has only a part of it.
         for (step, [edits, rebased_edits]) in steps.iter().zip(&step_edits) {
-            if !rebased_edits.is_empty() {
+            let mut groups = Vec::new();
+            rebased_edits
+                .iter()
+                .for_each(|(path, edit)| insert_modification(&mut groups, path.clone(), *edit));
+            for rebased_edits in groups {
                 let edits = rebased_edits.keys().map(|path| (path, &edits[path]));
                 let (patch, result) = (
                     build_patch(&mut self.objects, edits)?,
@@ -103,10 +119,7 @@ impl BatchBuilder<'_> {
             if versions.contains(&None) {
                 continue;
             }
-            match results.iter_mut().find(|result| !result.contains_key(&original_path)) {
-                Some(result) => drop(result.insert(original_path, versions)),
-                None => results.push(Modifications::from([(original_path, versions)])),
-            }
+            insert_modification(&mut results, original_path, versions);
         }
         let mut all_edits = SharedEdits::new();
         for result in results {

@@ -384,3 +384,22 @@ fn merges_sides_that_have_both_added_a_directory_and_replaced_it_by_a_file() {
         );
     }
 }
+
+/// B1230
+#[test]
+fn rejects_an_undone_edit_of_a_renamed_file_whose_path_has_been_a_directory() {
+    let (repository, text) = (Repository::new(SHA1), build_numbered_text());
+    let base = repository.commit_files(None, &[("file/nested", "a\nb\nc\n"), ("other", "text")]).0;
+    let parent =
+        commit_file(&repository, commit_rename(&repository, base, "file/nested", "second"), "file", &text);
+    let tip = commit_file(&repository, base, "file/nested", "A\nb\nc\n");
+    let tip = land_change(&repository, tip, parent, Rebase).unwrap();
+    let tip = commit_texts(&repository, tip, "file", &[&format!("debug\n{text}"), &text]);
+    let parent = commit_rename(&repository, parent, "file", "first");
+    let [repeated, other] = ["debug", "trace"].map(|line| {
+        let edits = [("first", Some(&format!("{line}\n{text}")[..])), ("second", Some("a\nb\nc\nd\n"))];
+        land_change(&repository, tip, commit_edits(&repository, parent, "Edit", &edits), Rebase)
+    });
+    assert_eq!(read_file(&repository, other.unwrap(), "first").unwrap(), format!("trace\n{text}"));
+    assert_conflict(repeated);
+}
