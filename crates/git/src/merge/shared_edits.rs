@@ -11,7 +11,7 @@ use super::edit_filter::has_distinct_lines;
 use super::landed::test_edit;
 use super::lines::merge_blobs;
 use super::objects::NewObjects;
-use super::tree_edits::{Edit, Version, apply_edits, find_version, is_regular_file};
+use super::tree_edits::{Edit, Path, Version, apply_edits, find_version, is_regular_file};
 use super::trees::merge_values;
 use super::{BatchBuilder, MergeResult};
 use crate::{ObjectKind, Result};
@@ -61,6 +61,10 @@ fn apply_shared_edit(
     Ok((test_edit(objects, branch_version, [version, new])? == Some(true)).then_some(new))
 }
 
+fn has_file(objects: &NewObjects<'_>, tree: ObjectId, path: &Path) -> Result<bool> {
+    Ok(find_version(objects, tree, path)?.is_some_and(|(mode, _)| !mode.is_tree()))
+}
+
 impl BatchBuilder<'_> {
     /// Fails unless the merge of `trees` also results in `merged_tree` if its base has `shared_edits`.
     /// Both sides must still have each of them that does not apply to the base.
@@ -75,14 +79,18 @@ impl BatchBuilder<'_> {
             let (objects, mut edits) = (&mut builder.objects, Vec::<Edit>::new());
             for (path, shared_edits) in shared_edits {
                 // A tree cannot have a file and a directory at one path, so it gets the one that both sides have.
-                if let Some((prefix, _)) = edits.last().filter(|(prefix, _)| path.starts_with(prefix)) {
-                    let has_file = |tree| {
-                        find_version(objects, tree, prefix)
-                            .map(|version| version.is_some_and(|(mode, _)| !mode.is_tree()))
-                    };
-                    if has_file(tip_tree)? && has_file(source_tree)? {
-                        continue;
-                    }
+                if let Some((prefix, _)) = edits.last().filter(|(prefix, _)| path.starts_with(prefix))
+                    && has_file(objects, tip_tree, prefix)?
+                    && has_file(objects, source_tree, prefix)?
+                {
+                    continue;
+                }
+                // The source has reverted a shared removal or rename, and the merge would keep that of the branch.
+                if shared_edits.iter().any(|shared| shared.edit[1].is_none())
+                    && has_file(objects, source_tree, &path)?
+                    && !has_file(objects, merged_tree, &path)?
+                {
+                    conflicts.add_path(&path);
                 }
                 let base_version = find_version(objects, base_tree, &path)?;
                 let mut version = base_version;

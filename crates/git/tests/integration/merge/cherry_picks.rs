@@ -403,3 +403,22 @@ fn rejects_an_undone_edit_of_a_renamed_file_whose_path_has_been_a_directory() {
     assert_eq!(read_file(&repository, other.unwrap(), "first").unwrap(), format!("trace\n{text}"));
     assert_conflict(repeated);
 }
+
+/// B1223
+#[test]
+fn rejects_a_squash_that_would_lose_the_revert_of_a_shared_rename() {
+    let (repository, text) = (Repository::new(SHA1), build_numbered_text());
+    let base = repository.commit_files(None, &[("file", &text)]).0;
+    let first = commit_file(&repository, base, "first", "text");
+    let old_tip = commit_file(&repository, base, "file", &format!("branch\n{text}"));
+    let old_tip = commit_rename(&repository, old_tip, "file", "renamed");
+    let source =
+        commit_rename(&repository, commit_rename(&repository, first, "file", "renamed"), "renamed", "file");
+    let source = commit_file(&repository, source, "file", &format!("{text}source\n"));
+    for tip in [old_tip, land_change(&repository, old_tip, first, Rebase).unwrap()] {
+        for method in [Squash, Merge] {
+            let result = land_change(&repository, tip, source, method);
+            assert!(matches!(result, Err(MergeError::Conflict(_))), "method={method:?}, result={result:?}");
+        }
+    }
+}
