@@ -406,3 +406,26 @@ fn lands_across_equal_edits_of_other_records() {
         )
     });
 }
+
+/// B1222
+#[test]
+fn rebases_the_rename_of_a_file_with_equal_edits_of_other_records() {
+    let (repository, padding) = (Repository::new(SHA1), "x".repeat(400));
+    let store_root = |name: &str, changed_ranges: &[Range<usize>]| {
+        let records = (0..500).map(|index| {
+            let is_changed = changed_ranges.iter().any(|range| range.contains(&index));
+            format!("[{index}] {padding}\nstate = new\ndev = {is_changed}\npeer = true\n")
+        });
+        store_directory(&repository, [(name.into(), store_file(&repository, &String::from_iter(records)))])
+    };
+    let base = store_commit(&repository, store_root("old", &[]), &[], "Base");
+    let [tip, parent] = [0..150, 300..312].map(|range| {
+        range.clone().fold(base, |parent, index| {
+            let root = store_root("old", &[range.start..index, index..index + 1]);
+            store_commit(&repository, root, &[parent], &index.to_string())
+        })
+    });
+    let source = store_commit(&repository, store_root("new", &[0..0, 300..312]), &[parent], "Rename");
+    let oid = land_change(&repository, tip, source, Rebase).unwrap();
+    assert_eq!(read_tree(&repository, &oid), store_root("new", &[0..150, 300..312]).1);
+}
