@@ -294,3 +294,131 @@ fn takes_no_empty_commit_for_the_copy_of_a_revert() {
     let source = commit_texts(&repository, base, "file", &[&edited_text, &text]);
     assert_conflict(land_change(&repository, tip, source, Rebase));
 }
+
+/// B1120, B1121 and B1122: the earlier commits of the source make the filters use the summaries of the branch's edits.
+#[test]
+fn rejects_an_undone_edit_among_wide_commits_after_other_commits_of_the_source() {
+    let repository = Repository::new(SHA1);
+    let paths = Vec::from_iter((0..35).map(|index| format!("{index}")));
+    for has_distinct_values in [false, true] {
+        let build_text = |indexes: &[usize]| {
+            String::from_iter((0..100).map(|index| {
+                let value = match (indexes.contains(&index), has_distinct_values) {
+                    (false, _) => "old".into(),
+                    (true, false) => "a longer value".into(),
+                    (true, true) => format!("value {index}"),
+                };
+                format!("[{index}]\nstate = new\n{value}\npeer = true\n")
+            }))
+        };
+        let base = repository.commit_files(None, &[("file", &build_text(&[]))]).0;
+        let branch_states = [&[1][..], &[1, 90], &[1, 9, 90], &[1, 9, 50, 90], &[9, 50, 90], &[9, 90]];
+        let tip = branch_states.iter().fold(base, |parent, indexes| {
+            let (text, counter) = (build_text(indexes), parent.to_string());
+            let files = paths.iter().map(|path| (path.as_str(), counter.as_str()));
+            repository.commit_files(Some(parent), &Vec::from_iter(files.chain([("file", text.as_str())]))).0
+        });
+        let parent = commit_texts(&repository, base, "file", &[&build_text(&[20]), &build_text(&[20, 70])]);
+        for method in [Rebase, Squash, Merge] {
+            let [repeated, other] = [50, 51].map(|index| {
+                let source = commit_edits(
+                    &repository,
+                    parent,
+                    "Edit",
+                    &[("file", Some(&build_text(&[20, 70, index])))],
+                );
+                land_change(&repository, tip, source, method)
+            });
+            assert_conflict(repeated);
+            assert_eq!(
+                read_file(&repository, other.unwrap(), "file").unwrap(),
+                build_text(&[9, 20, 51, 70, 90])
+            );
+        }
+    }
+}
+
+/// B1220
+#[test]
+fn lands_a_line_of_a_new_function_that_the_branch_has_added_to_another_one() {
+    let repository = Repository::new(SHA1);
+    let build_text = |numbers: &[u32], marked_numbers: &[u32]| {
+        String::from_iter(numbers.iter().map(|number| {
+            let line = if marked_numbers.contains(number) { "    check();\n" } else { "" };
+            format!("fn t{number}() {{\n{line}    init();\n    run();\n}}\n\n")
+        }))
+    };
+    let (old, new) = ([1, 2, 3], [1, 2, 3, 9]);
+    let base = repository.commit_files(None, &[("file", &build_text(&old, &[]))]).0;
+    let source = commit_texts(&repository, base, "file", &[&build_text(&new, &[]), &build_text(&new, &[9])]);
+    // The branch marks a distant function, marks the adjacent one, or marks a distant one and reverts that.
+    for (first_numbers, last_numbers) in [(&[1][..], &[1][..]), (&[3], &[3]), (&[1], &[])] {
+        let texts = [first_numbers, last_numbers].map(|numbers| build_text(&old, numbers));
+        let tip = commit_texts(&repository, base, "file", &[&texts[0], &texts[1]]);
+        for method in [Rebase, Squash, Merge] {
+            let oid = land_change(&repository, tip, source, method).unwrap();
+            assert_eq!(
+                read_file(&repository, oid, "file").unwrap(),
+                build_text(&new, &[last_numbers, &[9]].concat())
+            );
+        }
+    }
+}
+
+/// B1221
+#[test]
+fn merges_sides_that_have_both_added_a_directory_and_replaced_it_by_a_file() {
+    let (repository, text) = (Repository::new(SHA1), build_numbered_text());
+    let base = repository.commit_files(None, &[("other", "text")]).0;
+    let [tip, source] = ["branch", "source"].map(|name| {
+        let parent =
+            commit_file(&repository, commit_file(&repository, base, name, name), "file/nested", &text);
+        let parent = commit_edits(&repository, parent, "Remove", &[("file/nested", None)]);
+        commit_file(&repository, parent, "file", &text)
+    });
+    for method in [Squash, Merge] {
+        let oid = land_change(&repository, tip, source, method).unwrap();
+        assert_eq!(
+            read_tree(&repository, &oid),
+            read_tree(&repository, &commit_file(&repository, tip, "source", "source"))
+        );
+    }
+}
+
+/// B1230
+#[test]
+fn rejects_an_undone_edit_of_a_renamed_file_whose_path_has_been_a_directory() {
+    let (repository, text) = (Repository::new(SHA1), build_numbered_text());
+    let base = repository.commit_files(None, &[("file/nested", "a\nb\nc\n"), ("other", "text")]).0;
+    let parent =
+        commit_file(&repository, commit_rename(&repository, base, "file/nested", "second"), "file", &text);
+    let tip = commit_file(&repository, base, "file/nested", "A\nb\nc\n");
+    let tip = land_change(&repository, tip, parent, Rebase).unwrap();
+    let tip = commit_texts(&repository, tip, "file", &[&format!("debug\n{text}"), &text]);
+    let parent = commit_rename(&repository, parent, "file", "first");
+    let [repeated, other] = ["debug", "trace"].map(|line| {
+        let edits = [("first", Some(&format!("{line}\n{text}")[..])), ("second", Some("a\nb\nc\nd\n"))];
+        land_change(&repository, tip, commit_edits(&repository, parent, "Edit", &edits), Rebase)
+    });
+    assert_eq!(read_file(&repository, other.unwrap(), "first").unwrap(), format!("trace\n{text}"));
+    assert_conflict(repeated);
+}
+
+/// B1223
+#[test]
+fn rejects_a_squash_that_would_lose_the_revert_of_a_shared_rename() {
+    let (repository, text) = (Repository::new(SHA1), build_numbered_text());
+    let base = repository.commit_files(None, &[("file", &text)]).0;
+    let first = commit_file(&repository, base, "first", "text");
+    let old_tip = commit_file(&repository, base, "file", &format!("branch\n{text}"));
+    let old_tip = commit_rename(&repository, old_tip, "file", "renamed");
+    let source =
+        commit_rename(&repository, commit_rename(&repository, first, "file", "renamed"), "renamed", "file");
+    let source = commit_file(&repository, source, "file", &format!("{text}source\n"));
+    for tip in [old_tip, land_change(&repository, old_tip, first, Rebase).unwrap()] {
+        for method in [Squash, Merge] {
+            let result = land_change(&repository, tip, source, method);
+            assert!(matches!(result, Err(MergeError::Conflict(_))), "method={method:?}, result={result:?}");
+        }
+    }
+}
