@@ -1,15 +1,18 @@
-//! Renames between the name check of a request and its write.
+//! Renames between the name check of a request and its write, and renames that race with each other.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use futures_util::future::join;
+use futures_util::future::{join, join_all};
+use refquorum_cluster::{CatalogRequest, RepositorySettings, RequestDigest};
 use refquorum_replication::Message;
+use refquorum_types::{ObjectFormat, RefName};
 
 use super::*;
 
 const NEW_NAME: &str = "simulation/renamed";
 const HORIZON_NAME: &str = "history-horizon";
+const DUPLICATE_ROUND_COUNT: usize = 24;
 
 impl Simulation {
     /// Loses the protocol messages from and to `name`, starting with the first that `is_trigger` selects. The result
@@ -82,5 +85,35 @@ fn truncation_whose_accept_is_delayed_beyond_a_rename_keeps_the_later_history() 
             _ => false,
         };
         simulation.check_truncation_across_rename(is_trigger).await
+    });
+}
+
+/// B1100. The former name has an entry, so each attempt rewrites the root before it replaces that entry.
+#[test]
+fn concurrent_duplicates_of_a_rename_to_a_former_name_all_succeed() {
+    run_sequence(&[], 1, async |simulation| {
+        let names = [0, 1].map(|i| RepositoryName::parse_str(&format!("duplicates/{i}")).unwrap());
+        let source = names[0].clone();
+        let creation = run_command(&simulation.machines[0], async move |cluster| {
+            let settings = RepositorySettings {
+                default_branch: RefName::from_trusted(REF_NAMES[0]),
+                object_format: ObjectFormat::Sha1,
+            };
+            cluster.repositories.create_repository(Credential::for_node(), &source, settings).await
+        });
+        creation.await.unwrap();
+        for round in 0..DUPLICATE_ROUND_COUNT {
+            let digest = Some(RequestDigest::from_bytes(&round.to_le_bytes()));
+            let duplicates = simulation.machines[..2 + round % 3].iter().map(|machine| {
+                let (name, new_name) = (names[round % 2].clone(), names[(round + 1) % 2].clone());
+                run_command(machine, async move |cluster| {
+                    let request = CatalogRequest { digest, ..Credential::for_node().into() };
+                    cluster.repositories.rename_repository(request, &name, &new_name).await
+                })
+            });
+            let results = join_all(duplicates).await;
+            assert!(results.iter().all(Result::is_ok), "round={round}, results={results:?}");
+        }
+        Ok(())
     });
 }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use refquorum_types::{ClusterVersion, Epoch, RepositoryId, RepositoryName};
 
+use super::backoff::Backoff;
 use super::receipts::{CatalogRequest, CatalogResult, ReceiptState};
 use super::resolution::ObservedRoot;
 use super::{MAX_ATTEMPT_COUNT, RepositorySettings, build_contention_error};
@@ -96,7 +97,9 @@ impl Repositories {
         self.start_receipt_sweep(request, name)?;
         let build_absence_error = || Error::DeletedRepositoryNotFound(name.clone());
         let run_attempt = || async {
+            let mut backoff = Backoff::default();
             for _ in 0..MAX_ATTEMPT_COUNT {
+                backoff.delay_attempt(&self.context).await;
                 let resolution = self.read_checked_names(self.resolve_name(name)).await?;
                 let resolution = resolution.ok_or_else(build_absence_error)?;
                 if resolution.is_valid() {
@@ -177,7 +180,9 @@ impl Repositories {
         has_effect: &mut bool,
     ) -> Result<PurgedRepositories> {
         let credential = request.credential;
+        let mut backoff = Backoff::default();
         'attempts: for _ in 0..MAX_ATTEMPT_COUNT {
+            backoff.delay_attempt(&self.context).await;
             let Some(stack) = self.read_checked_names(self.read_stack(name, scope)).await? else { continue };
             if stack.is_empty() {
                 if let Some(receipt) = request.build_receipt(name)

@@ -5,6 +5,7 @@
 //! valid only while the root agrees with it.** Every read and update of refs covers the root, so an
 //! outdated entry, cached or stored, never leads to a wrong answer.
 
+mod backoff;
 mod deletion;
 pub(crate) mod discarded_names;
 pub(crate) mod expiry;
@@ -28,6 +29,7 @@ use refquorum_types::{
     Epoch, GroupId, ObjectFormat, RefName, RepositoryId, RepositoryKey, RepositoryName, TransferState,
 };
 
+use self::backoff::Backoff;
 pub use self::deletion::PurgeScope;
 use self::receipts::{CatalogRequest, CatalogResult};
 pub(super) use self::resolution::NameObservation;
@@ -287,12 +289,14 @@ impl Repositories {
             let build_receipt_swap =
                 |receipt| self.build_receipt_swap(&receipt, None, Some(result.encode_register()));
             let receipt_swap = request.build_receipt(name).map(build_receipt_swap).transpose()?;
+            let mut backoff = Backoff::default();
             for _ in 0..MAX_ATTEMPT_COUNT {
                 let swap = self.build_entry_swap(name, expected, Some(&record.entry))?;
                 if self.replicas.swap_registers(credential, swap, receipt_swap.clone()).await? {
                     self.names.0.insert(name.clone(), (recovery_epoch, Arc::new(record.entry)));
                     return Ok(result);
                 }
+                backoff.delay_attempt(&self.context).await;
                 let free_name = self.prepare_entry_replacement(credential, name).await?;
                 if let Some(result) = self.admit_attempt(request, name).await? {
                     return Ok(result);
@@ -314,7 +318,9 @@ impl Repositories {
         let request @ CatalogRequest { credential, .. } = request.into();
         self.start_receipt_sweep(request, name)?;
         let run_attempt = || async {
+            let mut backoff = Backoff::default();
             for _ in 0..MAX_ATTEMPT_COUNT {
+                backoff.delay_attempt(&self.context).await;
                 let source = self.resolve_valid_name(name).await?.entry;
                 let free_name = self.prepare_entry_replacement(credential, new_name).await;
                 // Both names have existed together only if the source has kept `name` throughout.

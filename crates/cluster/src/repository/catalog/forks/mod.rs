@@ -24,6 +24,7 @@ use refquorum_types::{
 };
 
 use self::staging::StageFork;
+use super::backoff::Backoff;
 use super::receipts::{CatalogRequest, CatalogResult};
 use super::resolution::ObservedRoot;
 use super::{MAX_ATTEMPT_COUNT, RepositorySettings, build_contention_error, refuse_if_unknown};
@@ -118,6 +119,7 @@ impl Repositories {
         });
         let (mut root, mut pins) =
             (ObservedRoot { repository: fork.clone(), value: Root::ABSENT, bytes: None }, Vec::new());
+        let mut backoff = Backoff::default();
         for _ in 0..MAX_ATTEMPT_COUNT {
             let entry = CatalogEntry {
                 name: name.clone(),
@@ -158,6 +160,7 @@ impl Repositories {
             if is_swapped && self.commit_fork(credential, &root, record, *commit, &serials).await? {
                 return Ok(result);
             }
+            backoff.delay_attempt(&self.context).await;
             free_name = self.prepare_entry_replacement(credential, name).await?;
             // The root is read before the entry is written, so whoever finds that entry can fail this attempt.
             root = self.read_root(&fork).await?;
