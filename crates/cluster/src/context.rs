@@ -28,6 +28,7 @@ use self::incomplete_replicas::IncompleteReplicas;
 use crate::cluster_clock::ClusterClock;
 use crate::cluster_view::Membership;
 use crate::cluster_view::health::Health;
+use crate::cluster_view::isolation::IsolatedPeers;
 use crate::cluster_view::peer_load::PeerLoads;
 use crate::cluster_view::relays::{MajorityCache, PeerConnectivity};
 use crate::disk_stall::DiskProgress;
@@ -85,6 +86,7 @@ pub struct NodeContext {
     pub(crate) transport: Arc<dyn PeerNetwork>,
     pub(crate) membership: Membership,
     pub(crate) peer_connectivity: PeerConnectivity,
+    pub(crate) isolated_peers: IsolatedPeers,
     pub(crate) health: Health,
     pub(crate) majority_cache: MajorityCache,
     pub(crate) peer_loads: PeerLoads,
@@ -142,6 +144,7 @@ impl NodeContext {
             transport,
             membership,
             peer_connectivity: PeerConnectivity::default(),
+            isolated_peers: IsolatedPeers::default(),
             health: Health::default(),
             majority_cache: MajorityCache::default(),
             peer_loads: PeerLoads::default(),

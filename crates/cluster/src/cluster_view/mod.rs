@@ -2,6 +2,7 @@
 //! The module `membership` changes it.
 
 pub(crate) mod health;
+pub(crate) mod isolation;
 pub(crate) mod marks;
 pub(crate) mod peer_load;
 pub(crate) mod peers;

@@ -96,6 +96,7 @@ impl NodeContext {
     }
 
     pub(crate) fn record_connectivity(&self, peer: NodeId, report: Connectivity) {
+        self.isolated_peers.record_report(peer, report.lacks_majority && !report.reaches_node(self.node_id));
         let is_relevant = report.is_impaired()
             || self.list_unresponsive_peers().into_iter().any(|node| report.reaches_node(node))
             || (report.unresponsive_nodes.len() >= QUORUM_SIZE

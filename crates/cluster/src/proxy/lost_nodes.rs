@@ -186,7 +186,7 @@ impl LostNodes {
         }
     }
 
-    /// Returns true if `node` is silent, and the request may continue on one of `next_nodes` after
+    /// Returns true if `node` is silent or receives nothing, and the request may continue on one of `next_nodes` after
     /// [`Self::record_loss`]. Otherwise the caller waits until its request ends.
     pub(crate) async fn should_abandon_node(
         &self,
@@ -195,7 +195,8 @@ impl LostNodes {
         next_nodes: &[NodeId],
     ) -> bool {
         if context.probe_after_delay(node).await {
-            return false;
+            context.isolated_peers.wait_for_isolation(node).await;
+            tracing::debug!(%node, "the replica of a proxied request receives nothing");
         }
         let mut state = self.0.lock().clone();
         state.add_node(node);

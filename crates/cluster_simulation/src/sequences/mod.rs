@@ -10,6 +10,7 @@ mod events;
 mod excluded_bundles;
 mod forks;
 mod name_duplicates;
+mod proxying;
 mod recovery;
 mod ref_duplicates;
 mod rejected_keys;
