@@ -331,3 +331,16 @@ fn export_hides_no_backup_of_an_undeleted_and_renamed_repository() {
     backup.assert_restore("restore .", &[("app", &RefMap::new()), ("kept", &kept), ("legacy", &refs)]);
     backup.assert_restore(&format!("restore . --at {deletion_time}"), &[("kept", &kept)]);
 }
+
+#[test]
+fn export_of_an_older_copy_hides_no_later_generation() {
+    let old_cluster = TestCluster::get_shared();
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let (backup, [old_refs]) = OwnerBackup::export_new_repositories(&old_cluster, "copied", ["app"]);
+    let (remote, oid) = (old_cluster.open_remote("copied/app"), old_refs.values().next().unwrap().as_str());
+    remote.update_refs(EAST_1, &[("refs/heads/topic", None, Some(oid))]).expect_status(200);
+    backup.run_commands(&["export . OWNER"]);
+    let backup = OwnerBackup { cluster: &cluster, ..backup };
+    backup.run_commands(&["restore . OWNER/app --generation 1", "rename OWNER/app OWNER/copy", "export ."]);
+    backup.assert_restore("restore .", &[("app", &remote.list_refs(EAST_1)), ("copy", &old_refs)]);
+}

@@ -8,29 +8,47 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::generation::compute_refs_checksum;
+use super::generation::{Manifest, compute_refs_checksum};
 use crate::client::{Client, ImportCheckpoint, RefMap, RepositoryDescription};
 
 const MAX_WRITE_ATTEMPT_COUNT: usize = 32;
-/// A stored `refs_checksum` is the [`compute_id_hash`] of the last restore, or this value, and then the [`compute_checksum`].
-const ABSENT_ID_HASH: &str = "0000000000000000";
+/// A stored `refs_checksum` is the [`compute_id_hash`] and the [`compute_generation_hash`] of the last restore, or this
+/// value, and then the [`compute_checksum`].
+const ABSENT_HASHES: &str = "0000000000000000";
+const ID_HASH_LENGTH: usize = 12;
 
 /// Identifies the exported repository in the checkpoint of a restored one. Unlike an origin, no fork inherits it.
 pub(super) fn compute_id_hash(id: &str) -> String {
-    format!("{:016x}", xxh3_64(id.as_bytes()))
+    format!("{:012x}", xxh3_64(id.as_bytes()) >> 16)
+}
+
+/// Distinguishes the generations of one repository.
+pub(super) fn compute_generation_hash(manifest: &Manifest) -> String {
+    let time = humantime::format_rfc3339_nanos(manifest.completed_at).to_string();
+    format!("{:04x}", xxh3_64(time.as_bytes()) >> 48)
 }
 
 impl ImportCheckpoint {
-    /// Returns the id hash and the checksum.
+    /// Returns the hashes of the last restore, and the checksum.
     fn split_checksum(&self) -> Option<(&str, &str)> {
-        self.refs_checksum.as_ref()?.split_at_checked(ABSENT_ID_HASH.len())
+        self.refs_checksum.as_ref()?.split_at_checked(ABSENT_HASHES.len())
     }
 }
 
 impl RepositoryDescription {
     /// Returns the [`compute_id_hash`] of the other repository whose generation this one is restored from.
     pub(super) fn get_restored_id_hash(&self) -> Option<&str> {
-        Some(self.import_checkpoint.as_ref()?.split_checksum()?.0).filter(|hash| *hash != ABSENT_ID_HASH)
+        Some(self.split_restored_hashes()?.0)
+    }
+
+    /// Returns the [`compute_generation_hash`] of that generation.
+    pub(super) fn get_restored_generation_hash(&self) -> Option<&str> {
+        Some(self.split_restored_hashes()?.1)
+    }
+
+    fn split_restored_hashes(&self) -> Option<(&str, &str)> {
+        let (hashes, _) = self.import_checkpoint.as_ref()?.split_checksum()?;
+        hashes.split_at_checked(ID_HASH_LENGTH).filter(|_| hashes != ABSENT_HASHES)
     }
 }
 
@@ -105,17 +123,17 @@ impl CheckpointState {
 pub(super) struct Checkpoint {
     refs_checksum: String,
     listed_at: Instant,
-    /// `None` keeps the stored one.
-    restored_id_hash: Option<String>,
+    /// `None` keeps the stored ones.
+    restored_hashes: Option<String>,
 }
 
 impl Checkpoint {
     pub fn new(refs: &RefMap, listed_at: Instant) -> Self {
-        Self { refs_checksum: compute_refs_checksum(refs), listed_at, restored_id_hash: None }
+        Self { refs_checksum: compute_refs_checksum(refs), listed_at, restored_hashes: None }
     }
 
-    pub fn with_restored_id_hash(&self, restored_id_hash: Option<String>) -> Self {
-        Self { refs_checksum: self.refs_checksum.clone(), listed_at: self.listed_at, restored_id_hash }
+    pub fn with_restored_hashes(&self, restored_hashes: Option<String>) -> Self {
+        Self { refs_checksum: self.refs_checksum.clone(), listed_at: self.listed_at, restored_hashes }
     }
 
     pub fn is_recorded(&self, state: &CheckpointState) -> bool {
@@ -135,9 +153,9 @@ impl Checkpoint {
     ) -> Result<()> {
         for _ in 0..MAX_WRITE_ATTEMPT_COUNT {
             let WriteVersions { next_root, root_write_count, .. } = state.write_versions;
-            let stored_hash =
-                state.import_checkpoint.split_checksum().map_or(ABSENT_ID_HASH, |(hash, _)| hash);
-            let checksum = self.restored_id_hash.as_deref().unwrap_or(stored_hash).to_owned()
+            let stored_hashes =
+                state.import_checkpoint.split_checksum().map_or(ABSENT_HASHES, |(hashes, _)| hashes);
+            let checksum = self.restored_hashes.as_deref().unwrap_or(stored_hashes).to_owned()
                 + &compute_checksum(&self.refs_checksum, next_root, root_write_count + 1);
             let age_milliseconds = self.listed_at.elapsed().as_millis() as u64;
             let field = json!({"refs_checksum": checksum, "age_milliseconds": age_milliseconds});

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use refquorum_types::RepositoryName;
 use serde::Deserialize;
 
-use super::checkpoint::compute_id_hash;
+use super::checkpoint::{compute_generation_hash, compute_id_hash};
 use super::clock::Clocks;
 use super::export::MAX_LISTING_COUNT;
 use super::export_locks::DirectoryLock;
@@ -285,7 +285,8 @@ impl<'a> FormerNames<'a> {
     }
 
     /// Returns whether a repository that is restored from the repository `id` has a later export than `generation`: from this
-    /// cluster, which lacks `id`, or under the new name in `tombstone`.
+    /// cluster, which lacks `id`, or under the new name in `tombstone`. The former must be restored from `generation` itself,
+    /// because the copy of an older one lacks its updates.
     fn has_restored_export(&self, generation: &Generation, id: &str, tombstone: &Tombstone) -> bool {
         let (hash, time) = (compute_id_hash(id), generation.manifest.completed_at);
         let has_export_under = |name: RepositoryName| {
@@ -297,18 +298,21 @@ impl<'a> FormerNames<'a> {
                 })
             })
         };
-        self.restored_export_times.get_or_init(|| self.read_restored_export_times()).get(&hash) > Some(&time)
+        let hashes = hash.clone() + &compute_generation_hash(&generation.manifest);
+        self.restored_export_times.get_or_init(|| self.read_restored_export_times()).get(&hashes)
+            > Some(&time)
             || tombstone.parse_required_name(None).ok().flatten().is_some_and(has_export_under)
     }
 
-    /// Returns the latest `completed_at` for each `restored_id_hash` among the newest generations that are from this
-    /// cluster. Omits what is unreadable, because that replaces no other generation.
+    /// Returns the latest `completed_at` for each pair of restored hashes among the newest generations that are from
+    /// this cluster. Omits what is unreadable, because that replaces no other generation.
     fn read_restored_export_times(&self) -> HashMap<String, SystemTime> {
         let read_entry = |entry: ExportedName| {
             let store = GenerationStore::new(self.export_directory, &entry.path_name);
             let generation = store.read_generation(store.list_numbers().ok()?.pop()?).ok()?;
-            let hash = generation.manifest.recorded_settings.restored_id_hash.clone()?;
-            self.is_from_this_cluster(&store, &generation).then_some((hash, generation.manifest.completed_at))
+            let hashes = generation.manifest.recorded_settings.join_restored_hashes()?;
+            self.is_from_this_cluster(&store, &generation)
+                .then_some((hashes, generation.manifest.completed_at))
         };
         let names = list_selected_names(self.export_directory, &[]).unwrap_or_default();
         let mut entries: Vec<_> = names.into_iter().filter_map(read_entry).collect();

@@ -5,7 +5,7 @@ use refquorum_types::{RepositoryName, TransferState};
 use serde_json::{Map, Value, json};
 use ureq::http::Method;
 
-use super::checkpoint::{Checkpoint, CheckpointState};
+use super::checkpoint::{Checkpoint, CheckpointState, compute_id_hash};
 use super::recorded_settings::RecordedSettings;
 use super::version_6;
 use crate::client::{Client, RepositoryDescription, RepositorySettings, WriteRules};
@@ -137,6 +137,7 @@ impl<'a> TransferMarker<'a> {
                 origin_id: _,
                 added_origin_ids: _,
                 restored_id_hash: _,
+                restored_generation_hash: _,
             }) => (
                 Some(*max_stored_size),
                 write_rules.as_ref(),
@@ -175,9 +176,11 @@ impl<'a> TransferMarker<'a> {
         }
         let has_changes = !request.is_empty();
         if let Some(state) = CheckpointState::read_state(self.client, self.name, &description)? {
-            let id_hash = self.recorded_settings.and_then(|settings| settings.restored_id_hash.clone());
-            let id_hash = id_hash.filter(|hash| *hash != super::checkpoint::compute_id_hash(&description.id));
-            checkpoint.with_restored_id_hash(id_hash).write_with_settings(
+            let hashes = self
+                .recorded_settings
+                .filter(|settings| settings.restored_id_hash != Some(compute_id_hash(&description.id)))
+                .and_then(RecordedSettings::join_restored_hashes);
+            checkpoint.with_restored_hashes(hashes).write_with_settings(
                 self.client,
                 self.name,
                 state,

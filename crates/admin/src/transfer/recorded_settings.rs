@@ -22,6 +22,9 @@ pub(super) struct RecordedSettings {
     /// See [`RepositoryDescription::get_restored_id_hash`]. A restore replaces it by the hash of the manifest's `id`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub restored_id_hash: Option<String>,
+    /// See [`RepositoryDescription::get_restored_generation_hash`]. A restore replaces it likewise.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restored_generation_hash: Option<String>,
 }
 
 impl RepositoryDescription {
@@ -53,7 +56,13 @@ impl RecordedSettings {
             origin_id,
             added_origin_ids: added_origin_ids.clone(),
             restored_id_hash: description.get_restored_id_hash().map(String::from),
+            restored_generation_hash: description.get_restored_generation_hash().map(String::from),
         }
+    }
+
+    /// Returns both hashes in the format of a checkpoint.
+    pub fn join_restored_hashes(&self) -> Option<String> {
+        Some(self.restored_id_hash.clone()? + self.restored_generation_hash.as_ref()?)
     }
 
     /// Returns whether an export of `description` would record the same settings.
@@ -65,6 +74,7 @@ impl RecordedSettings {
             origin_id,
             added_origin_ids,
             restored_id_hash: _,
+            restored_generation_hash: _,
         } = Self::from_description(description);
         self.max_stored_size == max_stored_size
             && self.write_rules.clone().unwrap_or_default() == write_rules.unwrap_or_default()
@@ -82,6 +92,7 @@ impl RecordedSettings {
             origin_id: _,
             added_origin_ids: _,
             restored_id_hash: _,
+            restored_generation_hash: _,
         } = Self::from_description(description);
         let has_rules =
             |rules: &Option<WriteRules>| rules.as_ref().is_some_and(|rules| *rules != WriteRules::default());
@@ -99,6 +110,7 @@ impl RecordedSettings {
             origin_id: _,
             added_origin_ids: _,
             restored_id_hash: _,
+            restored_generation_hash: _,
         } = Self::from_description(description);
         self.max_stored_size == max_stored_size
             && self.write_rules.as_ref().is_none_or(|rules| *rules == write_rules.unwrap_or_default())

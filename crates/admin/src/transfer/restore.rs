@@ -10,7 +10,7 @@ use refquorum_types::RepositoryName;
 use serde::de::IgnoredAny;
 
 use super::chain_objects::ChainObjects;
-use super::checkpoint::compute_id_hash;
+use super::checkpoint::{compute_generation_hash, compute_id_hash};
 use super::clock::parse_time;
 use super::generation::{Chain, Manifest};
 use super::generation_store::{ExportedName, GenerationStore, list_exported_names};
@@ -301,6 +301,7 @@ pub(crate) fn restore_repositories(
         let mut settings = manifest.recorded_settings.clone();
         settings.origin_id = settings.origin_id.or(manifest.id.clone());
         settings.restored_id_hash = manifest.id.as_deref().map(compute_id_hash);
+        settings.restored_generation_hash = Some(compute_generation_hash(manifest));
         let recorded_settings = manifest.id.is_some().then_some(&settings);
         // The directory of its new owner may have a later export of a moved repository.
         let owner = Selector::Owner(name.as_str().split('/').next().unwrap_or_default().into());
