@@ -1,5 +1,7 @@
 //! Duplicates of keyed ref writes whose repository has lost its name.
 
+use std::collections::BTreeSet;
+
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -281,6 +283,49 @@ fn header_keeps_the_result_that_its_key_field_has_selected() {
         send_keyed(&remote, WEST_1, "missing", "POST", suffix, body);
     }
     assert_eq!(remote.list_refs(WEST_1), expected_refs);
+}
+
+/// B1280
+#[test]
+fn duplicate_gets_no_result_of_another_header_while_its_repository_has_no_majority() {
+    let cluster = TestCluster::start_private(&["--sites=east=3,west=3,far=2", "--set=group_count=16"]);
+    let list_replicas = |remote: &Remote| {
+        let listing = remote.send_get(EAST_1, "/replicas").expect_json(200);
+        let replicas = listing["replicas"].as_array().unwrap().iter();
+        BTreeSet::from_iter(replicas.map(|replica| replica["node"].as_str().unwrap().to_owned()))
+    };
+    let remote = cluster.create_remote();
+    let later_nodes = list_replicas(&remote);
+    let delete_repository = || remote.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
+    delete_repository();
+    let (draft, former_nodes) = (0..100)
+        .map(|_| cluster.create_remote())
+        .map(|draft| (list_replicas(&draft), draft))
+        .find_map(|(nodes, draft)| (nodes != later_nodes).then_some((draft, nodes)))
+        .unwrap();
+    draft.call_api(EAST_1, "POST", "/rename", &json!({"name": remote.name})).expect_status(200);
+
+    let mut commit = build_file_commit(MAIN, None, "file");
+    commit["idempotency_key"] = "field".into();
+    let send_commit = |node_name, key| send_keyed(&remote, node_name, key, "POST", "/commits", &commit);
+    let first_result = send_commit(EAST_1, "first").expect_status(201).text;
+    delete_repository();
+    remote.call_api(EAST_1, "PUT", "", &json!({})).expect_status(201);
+    let nodes = former_nodes.difference(&later_nodes).chain(former_nodes.intersection(&later_nodes));
+    let stopped_nodes = Vec::from_iter(nodes.take(3).map(String::as_str));
+    let node_name = later_nodes.iter().find(|node| !stopped_nodes.contains(&node.as_str())).unwrap();
+    send_commit(node_name, "second").expect_status(201);
+    remote.wait_until_converged(EAST_1);
+
+    cluster.kill_nodes(&stopped_nodes);
+    wait_until("the later repository answers", || send_commit(node_name, "second").status == 200);
+    send_commit(node_name, "first").expect_status(504);
+    cluster.restart_nodes(&stopped_nodes);
+    wait_until("the earlier repository answers", || {
+        let response = send_commit(node_name, "first");
+        assert!(response.status == 504 || response.text == first_result, "text={}", response.text);
+        response.status == 200
+    });
 }
 
 /// B1045

@@ -190,7 +190,15 @@ pub(crate) async fn create_commit(call: &Call<'_>, repository: &Repository) -> R
         (Ok(KeyedResult::Repeated(receipt)), _) => receipt,
         // A duplicate needs none of the resources whose lack has caused a refusal.
         (Err(error), Some(write)) if !error.is_rejection() && !error.is_outcome_unknown() => {
-            let receipt = repository.find_local_receipt(&name, write.digest)?.ok_or(error)?;
+            let Some(receipt) = repository.find_local_receipt(&name, write.digest)? else {
+                return Err(error);
+            };
+            // The receipt of another header counts only if no earlier owner of the name has decided this one.
+            if write.header_digest.is_some_and(|digest| receipt.header_digest != Some(digest))
+                && Box::pin(repository.find_former_attempt(call.credential, &write)).await?.is_some()
+            {
+                return Err(error);
+            }
             repository.read_refs([]).await?;
             Box::pin(repository.record_repetition(&write)).await?;
             confirm_repetition(call).await.map(|()| receipt)?

@@ -69,7 +69,7 @@ pub struct Receipt {
     pub(crate) naming_count: u32,
     /// The [`KeyedWrite::header_digest`](crate::KeyedWrite::header_digest) of the request. Needs cluster version 8.
     #[serde(with = "refquorum_types::added_field")]
-    pub(crate) header_digest: Option<RequestDigest>,
+    pub header_digest: Option<RequestDigest>,
 }
 
 impl Receipt {
