@@ -245,7 +245,8 @@ impl LineFilter {
     }
 }
 
-/// Returns whether `version` has the distinct lines that `edit` adds, and none that it removes. `edit` has some.
+/// Returns whether `version` has the distinct lines that `edit` adds, the first of them at the same position, and none that
+/// it removes. `edit` has some.
 pub(super) fn has_distinct_lines(
     objects: &NewObjects<'_>,
     version: Version,
@@ -262,7 +263,8 @@ pub(super) fn has_distinct_lines(
     objects.budget.charge_cost(text.len() * (removed_lines.len() + added_lines.len()))?;
     objects.budget.restore_memory_size(memory_size);
     Ok(added_lines.iter().all(|line| contains_line(&text, line))
-        && !removed_lines.iter().any(|line| contains_line(&text, line)))
+        && !removed_lines.iter().any(|line| contains_line(&text, line))
+        && added_lines.first().map_or(Ok(true), |line| has_equal_position(objects, [new, oid], line))?)
 }
 
 /// Returns whether the first `line` of the first blob and some `line` of the second one follow the same anchor, which is

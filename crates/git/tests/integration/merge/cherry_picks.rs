@@ -422,3 +422,58 @@ fn rejects_a_squash_that_would_lose_the_revert_of_a_shared_rename() {
         }
     }
 }
+
+/// Lands a source that deletes `line 4` and then adds `line` in its position, on a branch that has added `line` after
+/// `line 4`, has reverted that, and has then appended `suffix`.
+fn check_undone_line_beside_deletion(line: &str, suffix: &str) {
+    let (repository, text) = (Repository::new(SHA1), build_numbered_text() + "}\n");
+    let base = repository.commit_files(None, &[("file", &text)]).0;
+    let edited_text = text.replace("line 4\n", &format!("line 4\n{line}"));
+    let tip = commit_texts(&repository, base, "file", &[&edited_text, &text, &format!("{text}{suffix}")]);
+    let texts = [&text, &edited_text].map(|text| text.replace("line 4\n", ""));
+    let source = commit_texts(&repository, base, "file", &[&texts[0], &texts[1]]);
+    for method in [Rebase, Squash, Merge] {
+        assert_conflict(land_change(&repository, tip, source, method));
+    }
+}
+
+/// B1270
+#[test]
+fn rejects_an_undone_line_that_the_branch_has_since_added_at_another_position() {
+    for suffix in ["trace\n", "debug\n"] {
+        check_undone_line_beside_deletion("debug\n", suffix);
+    }
+}
+
+/// B1271
+#[test]
+#[should_panic(expected = "result=Ok")]
+fn rejects_an_undone_line_that_the_file_has_elsewhere_beside_a_deleted_line() {
+    check_undone_line_beside_deletion("}\n", "trace\n");
+}
+
+/// B1272
+#[test]
+#[should_panic(expected = "result=Ok")]
+fn rejects_a_rebase_that_restores_a_deleted_file_without_the_edit_of_the_branch() {
+    let (repository, text) = (Repository::new(SHA1), build_numbered_text());
+    let base = repository.commit_files(None, &[("file", &text), ("other", "text")]).0;
+    let [tip, deletion] = [commit_file(&repository, base, "file", &format!("branch\n{text}")), base]
+        .map(|parent| commit_edits(&repository, parent, "Delete", &[("file", None)]));
+    let source = commit_file(&repository, deletion, "file", &text);
+    assert_conflict(land_change(&repository, tip, source, Rebase));
+}
+
+/// B1273
+#[test]
+#[should_panic(expected = "Conflict")]
+fn squashes_a_source_that_replaces_all_lines_of_an_undone_edit() {
+    let (repository, text) = (Repository::new(SHA1), build_numbered_text());
+    let [edited_text, final_text] = ["debug\n", "trace\n"].map(|line| text.replace("line 4\n", line));
+    let base = repository.commit_files(None, &[("file", &text)]).0;
+    let parent = commit_file(&repository, base, "other", "text");
+    let tip = commit_texts(&repository, parent, "file", &[&edited_text, &text]);
+    let source = commit_texts(&repository, base, "file", &[&edited_text, &final_text]);
+    let oid = land_change(&repository, tip, source, Squash).unwrap();
+    assert_eq!(read_file(&repository, oid, "file").unwrap(), final_text);
+}

@@ -429,3 +429,26 @@ fn rebases_the_rename_of_a_file_with_equal_edits_of_other_records() {
     let oid = land_change(&repository, tip, source, Rebase).unwrap();
     assert_eq!(read_tree(&repository, &oid), store_root("new", &[0..150, 300..312]).1);
 }
+
+/// B1274
+#[test]
+#[should_panic(expected = "max_landing_cost")]
+fn rebases_many_cherry_picked_commits_of_a_large_file() {
+    let repository = Repository::new(SHA1);
+    let store_root = |prefix: &str, commit_count: usize| {
+        let lines = (0..45_000).map(|index| {
+            let is_changed = index % 9_000 % 100 == 10 && index % 9_000 / 100 < commit_count;
+            format!("package-{index} {is_changed}\n")
+        });
+        let file = store_file(&repository, &(prefix.to_owned() + &String::from_iter(lines)));
+        store_directory(&repository, [("lock".into(), file)])
+    };
+    let base = store_commit(&repository, store_root("", 0), &[], "Base");
+    let hotfix = store_commit(&repository, store_root("hotfix\n", 0), &[base], "Hotfix");
+    let [tip, source] = [("hotfix\n", hotfix), ("", base)].map(|(prefix, parent)| {
+        (1..=30).fold(parent, |parent, count| {
+            store_commit(&repository, store_root(prefix, count), &[parent], &count.to_string())
+        })
+    });
+    assert_eq!(land_change(&repository, tip, source, Rebase).unwrap(), tip);
+}
