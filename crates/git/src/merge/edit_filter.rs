@@ -3,9 +3,11 @@
 //! A merge keeps each hunk of a side together with its two adjacent lines, or it is a conflict. Its result therefore has
 //! each pair of consecutive lines that this side has and the base lacks.
 
+use std::cell::OnceCell;
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 
+use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use gix_imara_diff::InternedInput;
 use refquorum_types::ObjectId;
@@ -36,12 +38,22 @@ struct LinePair {
 pub(super) struct BranchEdit<'a> {
     pub versions: [Version; 2],
     pub summary: Option<&'a EditSummary>,
+    /// The result of [`load_text`] for the new version, which the filters share.
+    pub new_text: &'a OnceCell<Option<Bytes>>,
 }
 
 impl<'a> BranchEdit<'a> {
     /// Returns the summary if the old version is the blob `oid`.
     fn get_summary_from(&self, oid: ObjectId) -> Option<&'a EditSummary> {
         self.summary.filter(|_| self.versions[0].is_some_and(|(_, old)| old == oid))
+    }
+
+    /// `oid` is the blob of the new version.
+    fn load_new_text(&self, objects: &NewObjects<'_>, oid: &ObjectId) -> Result<Option<Bytes>> {
+        if let Some(text) = self.new_text.get() {
+            return Ok(text.clone());
+        }
+        load_text(objects, oid).map(|text| self.new_text.get_or_init(|| text).clone())
     }
 }
 
@@ -77,7 +89,7 @@ impl EditFilter {
             *last_oid = oid;
             return Ok(Some(false));
         }
-        let Some(text) = load_text(objects, &oid)? else { return Ok(None) };
+        let Some(text) = change.load_new_text(objects, &oid)? else { return Ok(None) };
         let new_text = objects.load_data(&new, ObjectKind::Blob)?;
         for LinePair { range, is_prefix, is_suffix } in pairs {
             objects.budget.charge_cost(text.len())?;
@@ -139,7 +151,7 @@ impl ContextFilter {
             *last_match = Some((oid, offset));
             return Ok(true);
         }
-        let Some(text) = load_text(objects, &oid)? else { return Ok(false) };
+        let Some(text) = change.load_new_text(objects, &oid)? else { return Ok(false) };
         let old_text = objects.load_data(&old, ObjectKind::Blob)?;
         objects.budget.charge_cost(3 * text.len())?;
         let find_only_match = |range: Range<usize>| {
@@ -195,7 +207,7 @@ impl LineFilter {
     pub fn adds_conflicting_edit(
         &mut self,
         objects: &NewObjects<'_>,
-        BranchEdit { versions: change, summary }: BranchEdit<'_>,
+        branch_edit @ BranchEdit { versions: change, summary, .. }: BranchEdit<'_>,
         edit: [Version; 2],
     ) -> Result<bool> {
         let [Some(change_oids), Some(edit_oids)] = [change, edit].map(|versions| {
@@ -229,7 +241,11 @@ impl LineFilter {
             }
         }
         for side in [1, 0] {
-            let Some(text) = load_text(objects, &change_oids[side])? else { return Ok(false) };
+            let text = match side {
+                0 => load_text(objects, &change_oids[0])?,
+                _ => branch_edit.load_new_text(objects, &change_oids[1])?,
+            };
+            let Some(text) = text else { return Ok(false) };
             for line_side in [1, 0] {
                 for line in &distinct_lines[line_side] {
                     objects.budget.charge_cost(text.len())?;

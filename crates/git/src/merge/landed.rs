@@ -3,6 +3,7 @@
 //! A record in a commit of the branch proves that a source has landed. A commit of the branch with the same patch does
 //! not: if its edit has been undone since, the source may be older or newer than that decision, which is a conflict.
 
+use std::cell::OnceCell;
 use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
@@ -264,7 +265,7 @@ impl BatchBuilder<'_> {
                         return Ok(());
                     }
                     let summary = history.edit_summaries.load_summary(objects, earlier)?;
-                    let branch_edit = BranchEdit { versions: earlier, summary };
+                    let branch_edit = BranchEdit { versions: earlier, summary, new_text: &OnceCell::new() };
                     let has_pairs = filter.has_new_pairs(objects, branch_edit, edit)?;
                     is_similar = has_pairs != Some(false);
                     if is_similar && context_filter.has_old_context(objects, branch_edit, edit)? {
@@ -274,8 +275,11 @@ impl BatchBuilder<'_> {
                     }
                     let may_apply = std::mem::replace(&mut is_similar, true);
                     for versions in changes {
-                        let change =
-                            BranchEdit { versions, summary: summary.filter(|_| versions == earlier) };
+                        let change = BranchEdit {
+                            versions,
+                            summary: summary.filter(|_| versions == earlier),
+                            ..branch_edit
+                        };
                         is_similar = is_similar
                             && (may_apply && adds_edit(objects, versions, edit)?
                                 || line_filter.adds_conflicting_edit(objects, change, edit)?);

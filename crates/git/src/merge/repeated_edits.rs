@@ -1,5 +1,6 @@
 //! Finds the edits of a source that the branch has made and undone, under any name that it has given their files.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use refquorum_types::ObjectId;
@@ -69,7 +70,7 @@ impl RepetitionCheck {
                         other_paths[side].insert(other_path, (checked_path.to_vec(), edit));
                     }
                 }
-                let change = BranchEdit { versions: earlier, summary: None };
+                let change = BranchEdit { versions: earlier, summary: None, new_text: &OnceCell::new() };
                 let is_exact = earlier[0] != earlier[1] && adds_edit(objects, earlier, edit)?;
                 if is_exact
                     || earlier[0] != earlier[1]

@@ -452,3 +452,18 @@ fn rebases_many_cherry_picked_commits_of_a_large_file() {
     });
     assert_eq!(land_change(&repository, tip, source, Rebase).unwrap(), tip);
 }
+
+/// B1275
+#[test]
+#[should_panic(expected = "max_landing_cost")]
+fn lands_across_commits_that_each_change_over_1000_lines_of_the_same_file() {
+    let repository = Repository::new(SHA1);
+    check_linear_sides(&repository, [150, 50], |[branch_count, source_count]| {
+        let lines = (0..10_000).map(|index| {
+            let version =
+                if index < 1_200 { branch_count } else { usize::from(index >= 10_000 - source_count) };
+            format!("package-{index} {version} checksum\n")
+        });
+        store_directory(&repository, [("lock".into(), store_file(&repository, &String::from_iter(lines)))])
+    });
+}
