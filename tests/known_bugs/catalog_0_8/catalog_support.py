@@ -33,8 +33,8 @@ def run_command(cluster: Cluster, *arguments: object, binary: str = "") -> str:
 
 
 def get_released_binary() -> str:
-    assert "REFQUORUM_TEST_RELEASED_BINARY" in os.environ, "set REFQUORUM_TEST_RELEASED_BINARY to the binary of release 0.7.0"
-    return os.path.abspath(os.environ["REFQUORUM_TEST_RELEASED_BINARY"])
+    assert "REFQUORUM_TEST_0_7_BINARY" in os.environ, "set REFQUORUM_TEST_0_7_BINARY to the binary of release 0.7.0"
+    return os.path.abspath(os.environ["REFQUORUM_TEST_0_7_BINARY"])
 
 
 def call_expecting(cluster: Cluster, expected_status: int, method: str, path: str, body: Any = None, node: str = "east-1") -> Any:
