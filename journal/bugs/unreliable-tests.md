@@ -111,3 +111,9 @@ took 1.26 s with the fix and 1.49 s without it, and the 99th percentiles were 0.
 - **Likely cause,** not reproduced for this test: The tests started Git after `env_clear`, for which Rust's standard library forks instead of calling `posix_spawn`. Each fork copies the page tables of the whole test process, and makes the next write to each page fault. This test builds large requests while others start Git thousands of times.
 - **Evidence:** The 192 tests of `refquorum-git`, which started Git in the same way, had not finished after 400 s and 700 s of system time. Without the forks they took 19 s and 53 s of system time, at a similar load.
 - **Fix:** The tests remove each variable other than `PATH` instead. No test, limit or workload has changed.
+
+## New seeds of the whole-node simulation
+
+- **Symptom:** One of 1,593 new seeds ended with "the cluster has not settled". A run of CI has 40.
+- **Cause:** Beyond the fault model, one node was restored from an image that follows its removal, and all others from earlier ones. They waited for it. Its status is an error, and the simulated operator erased only the nodes that a readable status shows as foreign or removed.
+- **Fix:** Beyond the fault model, the operator also erases a node that reports that it is not in the map, as that node's log advises. The checks and the timeout are unchanged.

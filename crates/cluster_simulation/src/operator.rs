@@ -208,7 +208,12 @@ impl Simulation {
         }
         for (machine, status) in self.machines.iter().zip(statuses) {
             let is_foreign = status.as_ref().is_ok_and(|status| !is_related(status));
-            if is_foreign || !members.contains(machine.name) {
+            // If the other nodes are restored from images that precede a removal, only the removed node knows of it.
+            let is_removed = self.faults.borrow().exceeds_fault_model
+                && status
+                    .as_ref()
+                    .is_err_and(|error| error.to_string().contains("is not in the cluster map"));
+            if is_foreign || is_removed || !members.contains(machine.name) {
                 machine.erase_files(Scope::WholeMachine);
             }
             if !members.contains(machine.name) {
