@@ -58,6 +58,21 @@ Both loads again, three alternating runs. No push was refused, and no landing ha
 | Changes landed per second | 2,008, 1,966, 2,004 | 1,360, 1,425, 1,342 |
 | Refused landings | 0, 0, 0 | 17%, 13%, 17% |
 
+## With all fixes
+
+Both loads again, three alternating runs. No push or read was refused, and no answer was wrong.
+
+| measure | 57290089 | 2f45a182 |
+| --- | --- | --- |
+| Whole push median, near, ms | 5.28, 5.54, 5.38 | 5.76, 5.60, 6.01 |
+| Whole push p99, near | 8.16, 7.58, 7.46 | 7.97, 7.71, 8.64 |
+| Whole push p99, far | 55.3, 55.6, 55.6 | 55.8, 55.8, 56.6 |
+| Ref read p99, near | 3.97, 4.00, 3.97 | 4.05, 3.97, 4.19 |
+| Cores of the nodes | 5.96, 6.15, 5.97 | 6.26, 6.04, 6.71 |
+| Changes landed per second | 1,980, 1,964, 1,977 | 1,377, 1,592, 1,402 |
+| Refused landings | 0, 0, 0 | 16%, 6%, 15% |
+| Landing median, all sites, ms | 24, 23, 24 | 1,573, 676, 1,712 |
+
 ## The three failures of the brief
 
 Three alternating runs on one cluster each: `bench --duration 43s --fault pause:far-1@10s+30s`, `bench race` and `bench cleanup`, at their full sizes. The host withheld
