@@ -114,6 +114,11 @@ took 1.26 s with the fix and 1.49 s without it, and the 99th percentiles were 0.
 
 ## New seeds of the whole-node simulation
 
-- **Symptom:** One of 1,593 new seeds ended with "the cluster has not settled". A run of CI has 40.
+Two of 3,782 new seeds failed, and a run of CI has 40. Both causes were in the simulation's own code.
+
+- **Symptom:** Seed 17995000001576 ended with "the cluster has not settled".
 - **Cause:** Beyond the fault model, one node was restored from an image that follows its removal, and all others from earlier ones. They waited for it. Its status is an error, and the simulated operator erased only the nodes that a readable status shows as foreign or removed.
-- **Fix:** Beyond the fault model, the operator also erases a node that reports that it is not in the map, as that node's log advises. The checks and the timeout are unchanged.
+- **Fix:** While the guarantees are suspended, the operator also erases a node that reports that it is not in the map, as that node's log advises. The checks and the timeout are unchanged, but a node that wrongly reported that would then no longer fail a seed.
+- **Symptom:** In seed 17995100002186, a history lacked an acknowledged value after a refused collection.
+- **Cause,** by the code: The proxy gave up the replica of that collection, whose purge could still commit. The server marks a collection as an `UndeclaredWrite`, and answers 504 then. The simulation's front end did not, and reported a refusal.
+- **Fix:** It marks a collection as the server does.

@@ -141,8 +141,8 @@ async fn forward_call(
     for index in 0..nodes.len() {
         let mut request = http::Request::new(create_full_body(encode_value(call)));
         origin.proxied_write.into_iter().for_each(|write| _ = request.extensions_mut().insert(write));
-        if is_landing {
-            request.extensions_mut().insert(refquorum_cluster::UndeclaredWrite { has_receipt: true });
+        if is_landing || call.request == Request::CollectGarbage {
+            request.extensions_mut().insert(refquorum_cluster::UndeclaredWrite { has_receipt: is_landing });
         }
         let attempt =
             cluster.proxy.forward_request(&nodes[index..], request, origin.hop_count, is_write, lost_nodes);
