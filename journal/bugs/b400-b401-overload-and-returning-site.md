@@ -23,6 +23,8 @@
 - **Cost:** During a lasting overload, catch-up is slow, so the missed updates have fewer than five copies for longer. A node of release 0.7.0 neither reports nor yields.
 - **Tests:** `anti_entropy::pacing`. The first script calibrated a rate against the machine's speed, and was unreliable. Its replacement saturates the healthy nodes by pausing them, and counts the repositories:
   about 400 a second without the fix, which is all of them, and under 40 with it.
+- **Doubt:** In 13 runs on 0.8.0, the first script passed 3 times, failed 5 times with 5 to 88% of the reads missed, and ended 5 times because it missed 25 to 69% before its trigger. The machine was busy in each failure.
+  The only result on a nearly idle one was a pass. So that script neither confirms nor refutes the fix.
 
 ## Method
 

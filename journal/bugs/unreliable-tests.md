@@ -122,3 +122,9 @@ Two of 3,782 new seeds failed, and a run of CI has 40. Both causes were in the s
 - **Symptom:** In seed 17995100002186, a history lacked an acknowledged value after a refused collection.
 - **Cause,** by the code: The proxy gave up the replica of that collection, whose purge could still commit. The server marks a collection as an `UndeclaredWrite`, and answers 504 then. The simulation's front end did not, and reported a refusal.
 - **Fix:** It marks a collection as the server does.
+
+## `fast_forward_undoes_no_expired_deletion_after_the_clocks_are_set_back`
+
+- **Symptom:** Once, on two cores, the import was rejected for the deletion in the history instead of for its checkpoint.
+- **Cause,** by the code: The test took one empty listing for the expiry on all replicas. A later listing can have the entry again, which is no defect.
+- **Fix:** After that rejection, the test collects and imports again. Every import must still fail, and five must fail for the checkpoint.

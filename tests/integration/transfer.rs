@@ -492,7 +492,16 @@ fn fast_forward_undoes_no_expired_deletion_after_the_clocks_are_set_back() {
     // The nodes measure the cluster time shortly after a jump.
     for _ in 0..5 {
         std::thread::sleep(std::time::Duration::from_millis(100));
-        assert_contains(&expect_failure(&mut import), "may have changed since the last import");
+        // Replicas expire an entry at different moments, so a later listing can have the deletion again.
+        wait_until("only the checkpoint prevents the import", || {
+            let output = expect_failure(&mut import);
+            let is_deletion_listed = !output.contains("may have changed since the last import");
+            if is_deletion_listed {
+                assert_contains(&output, "refs/heads/topic was deleted in the repository");
+                expect_success(&mut create_admin_command("repo gc clocks/app"));
+            }
+            !is_deletion_listed
+        });
     }
     assert!(!remote.list_refs(WEST_1).contains_key("refs/heads/topic"));
 }
