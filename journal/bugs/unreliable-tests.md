@@ -118,7 +118,7 @@ Two of 3,782 new seeds failed, and a run of CI has 40. Both causes were in the s
 
 - **Symptom:** Seed 17995000001576 ended with "the cluster has not settled".
 - **Cause:** Beyond the fault model, one node was restored from an image that follows its removal, and all others from earlier ones. They waited for it. Its status is an error, and the simulated operator erased only the nodes that a readable status shows as foreign or removed.
-- **Fix:** While the guarantees are suspended, the operator also erases a node that reports that it is not in the map, as that node's log advises. The checks and the timeout are unchanged, but a node that wrongly reported that would then no longer fail a seed.
+- **Fix:** Beyond the fault model, while the guarantees are suspended, the operator also erases a node that reports that it is not in the map, as that node's log advises. The checks and the timeout are unchanged, but a node that wrongly reported that would then no longer fail a seed.
 - **Symptom:** In seed 17995100002186, a history lacked an acknowledged value after a refused collection.
 - **Cause,** by the code: The proxy gave up the replica of that collection, whose purge could still commit. The server marks a collection as an `UndeclaredWrite`, and answers 504 then. The simulation's front end did not, and reported a refusal.
 - **Fix:** It marks a collection as the server does.
@@ -128,3 +128,9 @@ Two of 3,782 new seeds failed, and a run of CI has 40. Both causes were in the s
 - **Symptom:** Once, on two cores, the import was rejected for the deletion in the history instead of for its checkpoint.
 - **Cause,** by the code: The test took one empty listing for the expiry on all replicas. A later listing can have the entry again, which is no defect.
 - **Fix:** After that rejection, the test collects and imports again. Every import must still fail, and five must fail for the checkpoint.
+
+## `returns_no_more_than_it_received_for_mutated_responses`
+
+- **Symptom:** Once, beside another run of the tests, it never ended. Its listener had 11 waiting connections, although the test opens one at a time.
+- **Likely cause:** Nodes of the other run called the former port of a stopped peer, and the test accepted such a connection in place of its own.
+- **Fix:** Both tests of that module listen on 127.0.0.2. The assertions are unchanged.

@@ -250,6 +250,8 @@ mod tests {
     use super::*;
     use crate::testing::iterate_mutations;
 
+    /// The nodes of other tests keep calling the former ports of their stopped peers on 127.0.0.1.
+    const MOCK_ADDRESS: &str = "127.0.0.2:0";
     const CHUNKED: &[u8] =
         b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n3\r\ncde\r\n0\r\n\r\n";
 
@@ -261,7 +263,7 @@ mod tests {
 
     #[tokio::test]
     async fn decodes_each_framing_and_reports_truncation() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let listener = TcpListener::bind(MOCK_ADDRESS).await.unwrap();
         let sized = b"HTTP/1.1 200 OK\r\ncontent-length: 5\r\n\r\nabcde";
         for bytes in [CHUNKED, sized, b"HTTP/1.0 200 OK\r\n\r\nabcde"] {
             assert_eq!(receive_bytes(&listener, bytes).await.unwrap(), (200, b"abcde".to_vec()));
@@ -275,7 +277,7 @@ mod tests {
 
     #[tokio::test]
     async fn returns_no_more_than_it_received_for_mutated_responses() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let listener = TcpListener::bind(MOCK_ADDRESS).await.unwrap();
         for bytes in iterate_mutations(CHUNKED, 500) {
             let body_length = receive_bytes(&listener, &bytes).await.map_or(0, |(_, body)| body.len());
             assert!(body_length <= bytes.len());

@@ -209,7 +209,8 @@ impl Simulation {
         for (machine, status) in self.machines.iter().zip(statuses) {
             let is_foreign = status.as_ref().is_ok_and(|status| !is_related(status));
             // If the other nodes are restored from images that precede a removal, only the removed node knows of it.
-            let is_removed = !self.recorder.borrow().is_recording()
+            let is_removed = self.faults.borrow().exceeds_fault_model
+                && !self.recorder.borrow().is_recording()
                 && status
                     .as_ref()
                     .is_err_and(|error| error.to_string().contains("is not in the cluster map"));
